@@ -5,6 +5,7 @@ import csv
 import json
 import os
 import re
+import shutil
 import struct
 import subprocess
 import time
@@ -12,7 +13,7 @@ import unittest
 import urllib.request
 
 from known_bugs import promise
-from network import PROGRAM, PROGRAMS, ROOT, NetworkTest, attempt, need, run, until
+from network import PROGRAM, PROGRAMS, ROOT, TRUST_FOUNDERS, NetworkTest, attempt, need, run, until
 
 
 class Released(NetworkTest):
@@ -84,6 +85,17 @@ class Released(NetworkTest):
             )
             self.assertGreaterEqual(json.loads(fetched)["epoch"], epoch)
 
+    def check_history(self):
+        self.start(self.homes[0], "--moved")
+        alarms = f"{self.urls[0]}/v1/history/alarms.json"
+        promise(until(lambda: self.get(alarms).get("epochs_missing") == 0, 60), "some epoch is never examined")
+        self.assertGreaterEqual(self.get(alarms)["last_epoch"], self.last)
+        period = ["--from", self.last, "--to", self.last, "--node", self.urls[0], "--format", "csv"]
+        for sealed in csv.DictReader((self.folder / "verdict.csv").read_text().splitlines()):
+            (remembered,) = csv.DictReader(run(PROGRAM, "history", "relay", sealed["id"], *period).splitlines())
+            for field in ("claimed_country", "claimed_lat", "claimed_lon", "status", "reason", "basis"):
+                self.assertEqual(remembered[field], sealed[field])
+
     def judge_study(self):
         files = ROOT / "tests/format1/fixtures/study"
         command = [PROGRAM, "judge", "--roster", files / "roster.csv", "--any-pairs", "--rtts", files / "rtts.csv"]
@@ -92,6 +104,21 @@ class Released(NetworkTest):
     def check_standing_is_kept(self, judged):
         header, *rows = (line.split(",") for line in judged.stdout.splitlines())
         self.assertIn("1", {row[header.index("since")] for row in rows})
+
+
+class ToolFilesTest(NetworkTest):
+    def test_what_each_releases_init_fit_and_genesis_wrote_means_the_same(self):
+        for release in ("rule1", "rule2", "rule3"):
+            home = shutil.copytree(ROOT / "tests/released" / release, self.folder / release)
+            (home / "relay.key").chmod(0o600)
+            settings = ["--config", home / "node.toml"]
+            self.assertEqual(
+                run(PROGRAM, "request", *settings, "--network", "trial"), (home / "request.csv").read_text()
+            )
+            self.assertIn((home / "network.txt").read_text().strip(), attempt(PROGRAM, "doctor", *settings).stdout)
+            inputs = [home / "request.csv", "--model", home / "model.csv", "--directory", home / "directory.csv"]
+            named = ["--network", "trial", "--seed", "5e" * 32, "--force", *TRUST_FOUNDERS]
+            run(PROGRAM, "genesis", *inputs, *named, "--out", home / "new.bin")
 
 
 class Rule3Test(Released):
@@ -108,6 +135,9 @@ class Rule3Test(Released):
         self.await_verdict(starts)
         self.assertEqual(self.get(f"{url}/v1/status")["rules"], 4)
         self.check_clients_reach(starts, "--all")  # Here all its relays are in one room, so few claims hold.
+
+    def test_the_history_of_version_3_has_every_epoch(self):
+        self.check_history()
 
     def test_a_study_of_version_3_keeps_its_standing(self):
         self.check_standing_is_kept(self.judge_study())
@@ -130,15 +160,7 @@ class Rule2Test(Released):
         self.check_clients_reach(self.last + 2)
 
     def test_a_store_of_version_2_gets_a_history_of_every_epoch_that_it_holds(self):
-        self.start(self.homes[0], "--moved")
-        alarms = f"{self.urls[0]}/v1/history/alarms.json"
-        promise(until(lambda: self.get(alarms).get("epochs_missing") == 0, 60), "some epoch is never examined")
-        self.assertGreaterEqual(self.get(alarms)["last_epoch"], self.last)
-        period = ["--from", self.last, "--to", self.last, "--node", self.urls[0], "--format", "csv"]
-        for sealed in csv.DictReader((self.folder / "verdict.csv").read_text().splitlines()):
-            (remembered,) = csv.DictReader(run(PROGRAM, "history", "relay", sealed["id"], *period).splitlines())
-            for field in ("claimed_country", "claimed_lat", "claimed_lon", "status", "reason", "basis"):
-                self.assertEqual(remembered[field], sealed[field])
+        self.check_history()
 
     def test_a_study_of_version_2_keeps_its_standing(self):
         self.check_standing_is_kept(self.judge_study())

@@ -10,7 +10,7 @@ from pathlib import Path
 from unittest import mock
 
 from known_bugs import promise
-from network import PROGRAM, NetworkTest, need, run, until
+from network import PROGRAM, NetworkTest, attempt, need, run, until
 
 RELEASED = Path(os.environ.get("RELEASED_PROGRAMS", "")).resolve() / "driftway-audit"
 BUILDS = (RELEASED, PROGRAM)
@@ -95,6 +95,27 @@ class TwoReleasesTest(NetworkTest):
                 statuses = [[(row["id"], row["reason"]) for row in each["relays"]] for each in (table, verdict)]
                 promise(statuses[0] == statuses[1], f"{build} shows another verdict than {node.program}")
                 held = max(held, table["epoch"])
+
+    def test_watch_delivers_what_the_release_still_owed_and_repeats_nothing(self):
+        self.found([RELEASED] * 4)
+        once = ["watch", "nobody", "--checkpoint", self.genesis, "--once", "--hook"]
+        told = attempt(RELEASED, *once, "false").stdout
+        self.assertIn("lost verification", told)
+        mail = self.folder / "mail"
+        self.assertEqual(run(PROGRAM, *once, f'echo "$DRIFTWAY_SUBJECT" >> {mail}'), "")
+        self.assertEqual(mail.read_text(), "1 relay lost verification (not-enrolled)\n")
+
+    def test_each_continues_the_others_edition_of_the_directory(self):
+        listed = self.machine().folder / "directory.csv"
+        with mock.patch("network.PROGRAM", RELEASED):
+            self.make_genesis()
+        run(RELEASED, "keygen", self.folder / "key")
+        edition = ["--genesis", self.genesis, "--key", self.folder / "key", "--out", self.folder / "edition.csv"]
+        for build in (RELEASED, PROGRAM, RELEASED):
+            changes = run(build, "directory", "--directory", listed, *edition).splitlines()[1:]
+            self.assertEqual(changes, [f"{self.machines[-1].directory_rows[0]},added"])
+            self.machine(founder=False)
+            self.publish_directory()
 
     def test_latecomers_of_both_learn_from_the_release(self):
         self.check_latecomers_learn_from(RELEASED)
