@@ -6,6 +6,17 @@ Status: open
 - **Cause.** A node follows one source. Only the maintainer checks requests and Tor's list, and an edition carries neither.
 - **Why a follower cannot tell.** Take two worlds. In one, 2,000 volunteers join and 2,000 others go offline. In the other, the maintainer adds 2,000 relays of its own and leaves out 2,000 honest ones, whose Tors it says have stopped while their nodes run on. The editions and all probes are the same in both, and the first must be followed.
   Endorsements in the edition would not help, since the maintainer can endorse its own relays, and a missing row has none to check. A limit on the rate of change would only delay both worlds alike. So a node needs a second source.
+- **Tried, and undone.** [A follower that pins each id's first key](../directory/pinned-keys-and-slow-editions.patch), and lets an edition add and remove only 1/240 of the relays. The expected failure then passed. With 9,000 relays and hourly editions:
+
+  | The maintainer | Without | With | On a new node |
+  |---|---|---|---|
+  | Lists over 15% of its own | 1 hour | 37 hours | At once |
+  | Lists over a third | 1 hour | 81 hours | At once |
+  | Unlists a country of 30 | 1 hour | 1 hour | At once |
+  | Rightly bans 15% | 1 hour | 40 hours | At once |
+  | Rightly replaces a lost or stolen key | 1 hour | Never | At once |
+
+  So it delays the attack as much as the defence, and makes old and new nodes disagree. A key that the old one has not signed for already starts without standing.
 - **Mended in part.** A Tor relay has one already: its own consensus. [The manual](../../docs/directory.md#trust-no-maintainer) now has a node make its own editions from that, with requests from sites that it need not trust. It takes no new code.
   `faults.directory_feed.a_node_that_makes_its_own_editions_is_not_swayed_by_a_site_of_requests` shows it, and passes on the last release too.
 - **Left.** It is a job in cron that each operator must set up, and the package does not. Networks whose relays are not Tor's have no second source. Following several maintainers, and listing what most of them do, would serve those. It was not built.

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <ranges>
 #include <sstream>
 
@@ -100,7 +101,7 @@ Endpoint parse_endpoint(std::string_view text) {
 
 Addresses parse_addresses(std::string_view text) {
   Addresses addresses;
-  std::istringstream words{std::string(text)};
+  std::istringstream words(boost::replace_all_copy(std::string(text), "\u00a0", " "));
   for (std::string word; words >> word;) {
     const IpAddress ip = parse_ip(word);
     const Families before = addresses.families();

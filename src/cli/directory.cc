@@ -115,6 +115,8 @@ void run_directory(const DirectoryOptions& options) {
       const std::string_view id = row.text("id");
       if (options.directory.empty() && !tor_fingerprint(id))
         throw Invalid("{} is no Tor fingerprint, so it would ban nobody", quoted_text(id));
+      if (!std::ranges::all_of(id, [](char letter) { return letter >= ' ' && letter <= '~'; }))
+        throw Invalid("{} is not printable ASCII, as every id is, so it would ban nobody", quoted_text(id));
       basis.excluded.emplace(id);
     });
   }

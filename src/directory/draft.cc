@@ -108,6 +108,7 @@ Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBa
     id = row.text("id");
     named.insert(id);
     const Listing listing = listing_in(row);
+    require(listing.key != PublicKey{}, "key: it is all zeros, which is no key");
     Description{id, listing.addresses, 1, 1, {{'Z', 'Z'}}}.check();  // With any ports and claim, it could enrol.
     if (draft.relays.emplace(id, ListedRelay{listing}).first->second.listing == listing) return;
     disputed.insert(id);

@@ -54,6 +54,7 @@ std::vector<std::string> cells_of(std::string_view line, char separator) {
 void refuse_data_above(const Header& header, std::string_view above, std::string_view name,
                        const std::vector<std::string_view>& required) {
   for (std::size_t line = 1; line < header.line; ++line, above.remove_prefix(first_line_size(above))) {
+    if (above.starts_with("sep=")) continue;  // Excel's hint of the separator.
     const std::vector<std::string> cells = cells_of(above.substr(0, first_line_size(above)), header.separator);
     const auto is_filled = [&](std::string_view column) {
       return header.place_of(column) < cells.size() && !cells[header.place_of(column)].empty();

@@ -107,6 +107,7 @@ TEST(Bitmap, FindsTheNumbersThatEnoughSetsShare) {
 TEST(Address, ReadsBothFamiliesAndNamesMistakes) {
   EXPECT_EQ(to_string(parse_endpoint("[2001:db8::1]:443")), "[2001:db8::1]:443");
   EXPECT_EQ(to_string(parse_addresses("2001:db8::1 192.0.2.1")), "192.0.2.1 2001:db8::1");
+  EXPECT_EQ(to_string(parse_addresses("192.0.2.1\u00a02001:db8::1")), "192.0.2.1 2001:db8::1");
   EXPECT_FALSE(parse_addresses("192.0.2.1").reachable_from(kIpv6));
   for (const char* text : {"192.0.2.1", "192.0.2.1:70000", "2001:db8::1:80", "host:80", "192.0.2.1:"}) {
     EXPECT_THROW(parse_endpoint(text), Invalid) << text;

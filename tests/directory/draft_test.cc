@@ -41,6 +41,15 @@ TEST(DraftFromCsv, NamesBadRowsAndKeepsTheirRelaysAsTheyWere) {
   EXPECT_THAT(draft.doubts, ElementsAre());
 }
 
+TEST(DraftFromCsv, TakesNoPlaceholderForAKey) {
+  const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}).relays};
+  std::string text = three_rows();
+  text.replace(text.rfind(std::string(64, 'a')), 64, 64, '0');
+  const Draft draft = draft_from_csv(text, "d.csv", basis);
+  EXPECT_EQ(edition_rows(draft.relays), edition_rows(basis.last));
+  EXPECT_THAT(draft.skipped, ElementsAre(HasSubstr("all zeros")));
+}
+
 TEST(DraftFromTor, FollowsTorsAddressesInTheFamiliesThatWereAskedFor) {
   const auto router = [](const char* id) { return TorRouter{"", id, parse_addresses("192.0.2.9 2001:db8::9")}; };
   const auto request = [](const char* id, const char* at) {

@@ -6,7 +6,7 @@ import signal
 import unittest
 
 from known_bugs import promise
-from network import NetworkTest, need, until
+from network import PROGRAM, NetworkTest, attempt, need, until
 
 
 class DirectoryTest(NetworkTest):
@@ -37,6 +37,13 @@ class DirectoryTest(NetworkTest):
         need(lambda: "Too many open files" in node.log.read_text(), "the failed read")
         resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (soft, hard))
         promise(until(lambda: "now lists 2 relays" in node.log.read_text(), 30), "the change was lost")
+
+    def test_a_ban_that_no_id_could_match_is_refused(self):
+        node = self.machine()
+        self.publish_directory()
+        (self.folder / "bans.csv").write_text("id\n\x1b[32mn1r0\x1b[0m\n")
+        files = ["--directory", node.folder / "directory.csv", "--exclude", self.folder / "bans.csv"]
+        self.assertIn("would ban nobody", attempt(PROGRAM, "directory", "--network", "trial", *files).stderr)
 
     def test_a_read_that_hangs_stops_neither_the_log_nor_sigterm(self):
         (node,) = self.launch(1, epoch_seconds=3)

@@ -82,6 +82,7 @@ TEST(CsvReader, NeverTakesDataForATitle) {
   EXPECT_THAT(complaint("Relays\nA,DE,50,8\nid,country,lat,lon\nx,DE,50,8\n"),
               HasSubstr("line 2: this looks like data, but is above the header; move line 3 to the top"));
   EXPECT_THAT(complaint("A;DE;50,1;8,7;\nid;country;lat;lon;note\nx;DE;50;8\n"), HasSubstr("line 1: this looks like"));
+  EXPECT_NO_THROW(parse_csv("sep=;\nid;why\nx;spam\n", "bans.csv", {{"id"}}, [](CsvRow& /*row*/) {}));
   EXPECT_EQ(read("Who,,Where,\nid,country,lat,lon\nx,DE,50,8\n").size(), 1);
   EXPECT_THAT(complaint("# id,country,lat,lon\n"), HasSubstr("and has \"# id, country, lat, lon\""));
 }
