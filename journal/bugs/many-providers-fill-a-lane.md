@@ -1,6 +1,6 @@
 # New addresses from some fifty providers can fill a mirror's lane
 
-Status: open
+Status: fixed
 
 - **Found by** a model, in the line's simulation. 200 that keep asking for blocks hold an `export` for 18 minutes, and a few thousand shut clients out.
 - **Cause.** A mirror knows nothing of a client but its address.
@@ -13,5 +13,14 @@ Status: open
 | With both | 100% | 100% | 100% | 100% | 10% | 10% |
 
 - **Cost.** The honest clients of a provider that takes over a 64th of a mirror's line share a lane with heavy downloaders. So a smaller share is no cure.
-- **What is left.** A crowd that is spread as clients are sends the very requests of so many more clients, so no rule on addresses can favour the true ones. Only a price for asking, such as proof of work, could. That changes every client, and was not built.
-- **Tests.** In `SharedLine`, `TheAddressesOfOneProviderLeaveRoomForOthers` and `ThousandsOfAddressesAtDozensOfProvidersMoveOutOfTheClientsLane` pass. `TheAddressesOfManyProvidersLeaveRoomForOthers` is expected to fail.
+- **Fix.** A crowd must ask all the time, and a client asks once an hour. So the first lane counts each provider's requests of the last ten minutes. When it looks for room, it leaves out the responses of providers that asked four times as often.
+
+| Providers | 48 | 256 | 4,096 | 16,384 | 32,768 |
+|---|---|---|---|---|---|
+| A quarter of the room for providers with over half of the mean's refusals (not kept) | 100% | 72% | 74% | 57% | 10% |
+| The fix | 100% | 100% | 100% | 100% | 10% |
+
+  The first try counted refusals, so whoever was let in looked quiet again. It also had one threshold, which a crowd could straddle.
+- **Cost of that.** A few megabytes under a flood. In an honest overload, the clients of the largest providers are refused first.
+- **What no rule on addresses can do.** A crowd over half of all IPv4 /16s asks from each as rarely as clients do, so it sends the very requests of so many more clients. Likewise, 200 new addresses that ask for blocks are 200 auditors until they have taken more, and still hold an `export` for 18 minutes.
+- **Tests.** In `SharedLine`: `TheAddressesOfManyProvidersLeaveRoomForOthers` and `ACrowdAtThousandsOfProvidersTakesNoRoomFromClients`.

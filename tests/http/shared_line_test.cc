@@ -8,7 +8,6 @@
 
 #include "http/message.h"
 #include "http/server/response_writer.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -331,14 +330,15 @@ TEST(SharedLine, AddressesThatAskAgainAtOnceCannotKeepOutOneThatWaitsAsTold) {
   }
 }
 
-// The limit that guarantees.md states: nothing tells a new address from a client until it has taken more.
+// The limit that guarantees.md states: in the later lanes, nothing tells a new address from an auditor until it has
+// taken more.
 TEST(SharedLine, NewAddressesKeepOutTheirLikeOnlyUntilTheyHaveTakenMore) {
   for (const auto& [bytes, longest] : {std::pair(kUpdate, 15s), {kBlock, 900s}}) {
     Mirror mirror;
     mirror.add_loops(60, bytes, bytes == kBlock ? 5s : 0s);
     const Mirror::Visit& client = mirror.add({{bytes}, 5s}, 1s);
     mirror.run(longest);
-    EXPECT_GT(client.refusals, 0);
+    EXPECT_EQ(client.refusals > 0, bytes == kBlock);
     EXPECT_TRUE(client.took);
     std::cout << "served after " << seconds(client.took.value_or(0s)) << " s\n";
   }
@@ -392,8 +392,11 @@ TEST(SharedLine, ThousandsOfAddressesAtDozensOfProvidersMoveOutOfTheClientsLane)
 }
 
 TEST(SharedLine, TheAddressesOfManyProvidersLeaveRoomForOthers) {
-  KNOWN_BUG("many-providers-fill-a-lane",
-            has_room_beside([](int host) { return fmt::format("10.{}.0.{}", host % 256, host / 256); }));
+  EXPECT_TRUE(has_room_beside([](int host) { return fmt::format("10.{}.0.{}", host % 256, host / 256); }));
+}
+
+TEST(SharedLine, ACrowdAtThousandsOfProvidersTakesNoRoomFromClients) {
+  for (const std::uint32_t providers : {48, 16'384}) EXPECT_GE(share_served_beside(providers), 0.99) << providers;
 }
 
 TEST(SharedLine, TheConnectionsOfOneAddressGainItNothing) {

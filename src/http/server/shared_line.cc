@@ -14,6 +14,7 @@ constexpr std::size_t kLaneGrowth = 4;
 constexpr std::array<std::size_t, SharedLine::kAnswerLanes + 1> kParts{3, 1, 1, 1, 1, 1, 2};
 constexpr std::size_t kAllParts = std::accumulate(kParts.begin(), kParts.end(), 0UZ);
 constexpr std::size_t kExtraWeightOfANeighbour = 3;
+constexpr std::size_t kBusierBy = 4;             // One client's refresh can take three requests.
 constexpr std::size_t kAddressesAProvider = 64;  // More in one provider earn it no more time in the early lanes.
 constexpr std::uint64_t kPiecesASecond = 40;  // The line never holds more than a piece, which a probe may wait behind.
 constexpr std::size_t kSmallestPieceBytes = 4 << 10;
@@ -30,6 +31,7 @@ std::optional<SharedLine::Place> SharedLine::admit(Instant now, const IpAddress&
   for (std::size_t end = kFirstLaneBytes; counted + bytes > end && place.lane + 1 < kAnswerLanes; end *= kLaneGrowth) {
     ++place.lane;
   }
+  if (place.lane == 0) requests_.add(now, provider_of(source));
   const bool continues_refresh = had != 0 && bytes <= kFirstLaneBytes;
   if (has_room(place, bytes, continues_refresh || refusals_.has_waited(now, source))) return place;
   refusals_.add(now, source);
@@ -66,7 +68,18 @@ bool SharedLine::has_room(const Place& place, std::size_t bytes, bool may_fill) 
     patience = patience * parts / busy_parts / 2;
     longest_round /= 2;
   }
-  return ahead <= std::min(patience, longest_round);
+  return ahead <= longest_round && (ahead <= patience || ahead <= patience + bytes_of_busier_providers(place));
+}
+
+// It is relative, since a crowd could put its providers on both sides of any one threshold.
+std::size_t SharedLine::bytes_of_busier_providers(const Place& place) const {
+  if (place.lane != 0) return 0;
+  const std::size_t least_requests = kBusierBy * requests_.count_of(provider_of(place.source));
+  std::size_t bytes = 0;
+  for (const auto& [source, turns] : lanes_.front().queues) {
+    if (requests_.count_of(provider_of(source)) >= least_requests) bytes += turns.front().bytes;
+  }
+  return bytes;
 }
 
 void SharedLine::queue(const Place& place, Sender sender, std::size_t bytes_left) {

@@ -6,7 +6,10 @@
 // So a crowd can keep out only those who take about as much as its members, and whoever keeps downloading moves on to
 // lanes where clients are not. Half of each lane is kept for two kinds. One is the short later files of a refresh,
 // without which its first was sent in vain. The other is sources that have waited as they were told, who would lose
-// every race to those that ask again at once. journal/mirror-admission.md has the figures.
+// every race to those that ask again at once.
+//
+// A crowd of new addresses stays in the first lane, but must ask all the time to fill it. So there, no provider takes
+// room from one that asks far less often. journal/mirror-admission.md has the figures.
 #pragma once
 
 #include <array>
@@ -14,6 +17,7 @@
 #include <optional>
 
 #include "http/server/recent_refusals.h"
+#include "http/server/recent_requests.h"
 #include "http/server/recent_use.h"
 
 namespace driftway {
@@ -64,12 +68,14 @@ class SharedLine {
 
   std::size_t piece_bytes() const;
   bool is_empty() const;
+  std::size_t bytes_of_busier_providers(const Place& place) const;
   bool has_room(const Place& place, std::size_t bytes, bool may_fill) const;
 
   std::uint64_t bytes_per_second_;
   RecentUse use_;
   RecentUse providers_use_;  // Divided by the addresses that a provider counts as.
   RecentRefusals refusals_;
+  RecentRequests requests_;  // For the first lane.
   std::array<Lane, kAnswerLanes + 1> lanes_;
   std::uint64_t progress_ = 0;  // Of the lane that went last. An idle lane saves up nothing.
   Instant free_at_;
