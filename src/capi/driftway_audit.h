@@ -116,7 +116,8 @@ const char* driftway_last_error(void);
  *   no_state     A switch: keep nothing on disk.
  *   from         A source to ask in place of the network's mirrors. It may be repeated.
  *   proxy        As for driftway_set_proxy.
- *   timeout      Seconds that a source may stall, 20 by default. A whole refresh may take twelve times that.
+ *   timeout      Seconds that a source may stall, 20 by default. A whole refresh may take twelve times that,
+ *                or up to sixty if mirrors fill a slow line with junk.
  *   diagnostics  A switch: download the full verdict too, with scores and positions.
  * With `download` NULL it uses HTTP. Otherwise its thread calls that, with ADDRESS:PORT or a `from` as the source. */
 int driftway_follow(const driftway_setting* settings, size_t setting_count, driftway_download download, void* user,
@@ -181,7 +182,8 @@ int driftway_resume(driftway_client* client, driftway_bytes state, int64_t now);
 int driftway_save(driftway_client* client, driftway_bytes* state);
 
 /* Asks the mirrors that the checkpoint or the last verdict names, in a random order, until one gives the current
- * verdict. It gives up after four minutes. It succeeds if the client then holds a valid one.
+ * verdict. It gives up after four minutes, or up to twenty if mirrors fill a slow line with junk.
+ * It succeeds if the client then holds a valid one.
  * With `download` NULL the library uses HTTP, and asks the next mirror beside one that is slow. Otherwise it calls
  * `download` on this thread, with ADDRESS:PORT as the source, and a slow mirror costs as long as `download` waits. */
 int driftway_refresh_from_mirrors(driftway_client* client, driftway_download download, void* user, int64_t now);

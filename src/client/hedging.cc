@@ -23,6 +23,7 @@ constexpr int kBusyRepliesBeforePausing = 2;
 constexpr Milliseconds kFirstPause{500};
 constexpr Milliseconds kLongestPause{8000};
 constexpr Seconds kLeastWaitForLast{30};
+constexpr std::size_t kUselessBytesASecond = 1200;  // So a new client's file is worth a whole refresh's time.
 constexpr std::size_t kLeastBytesASecondOnCourse = 8000;
 constexpr int kMostWaitsOnCourse =
     3;  // For a small file. A large one gets more, since it has a smaller share of the line.
@@ -48,9 +49,9 @@ class Hedging {
 
   std::vector<Problem> run() {
     while (!is_done_ && !(queue_.empty() && attempts_.empty()) && !is_out_of_time()) {
-      const SteadyTime until = std::min(errand_.deadline, !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
-                                                          : may_thin_last() ? std::min(hedge_at_, give_up_at())
-                                                                            : give_up_at());
+      const SteadyTime until = std::min(deadline_, !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
+                                                   : may_thin_last() ? std::min(hedge_at_, give_up_at())
+                                                                     : give_up_at());
       // Also when that time has passed, since an answer may have come while this machine was busy.
       if (std::optional<Reply> reply = transport_.wait(until)) {
         take(std::move(*reply));
@@ -77,6 +78,7 @@ class Hedging {
     SteadyTime started_at;
     std::map<std::string, Reply> replies;  // By path.
     std::size_t bytes = 0;                 // In those.
+    std::size_t bytes_received = 0;        // On the line, by its downloads that have ended.
     std::size_t progress_last_seen = 0;
     bool was_set_aside = false;
     std::string awaited;
@@ -84,7 +86,7 @@ class Hedging {
 
   const std::string& name_of(std::size_t source) const { return sources_[source % sources_.size()]; }
   bool is_held(std::size_t source) const { return source >= sources_.size(); }
-  bool is_out_of_time() const { return !is_done_ && transport_.now() >= errand_.deadline; }
+  bool is_out_of_time() const { return !is_done_ && transport_.now() >= deadline_; }
 
   void leave_the_rest() {
     for (const auto& [source, attempt] : attempts_) {
@@ -183,12 +185,14 @@ class Hedging {
     const std::size_t source = std::ranges::min(std::views::keys(attempts_), {}, [&](std::size_t each) {
       return std::pair(progress_of(each), attempts_.at(each).started_at);
     });
+    attempts_.at(source).bytes_received += transport_.bytes_received(source);
     transport_.cancel(source);
     pass_over(source, "it is slow", Milliseconds{});
   }
 
   void take(Reply reply) {
     const std::size_t source = reply.id;
+    attempts_.at(source).bytes_received += reply.bytes_received;
     if (!errand_.has_fallback()) last_without_fallback_ = transport_.now();
     const bool is_behind = reply.failure.contains(kNotCaughtUp);
     if (is_behind || reply.cause_is_lost) queue_held(source, is_behind && errand_.expects_stall);
@@ -266,6 +270,15 @@ class Hedging {
     is_done_ = true;
   }
 
+  // Junk shows only at its last byte, so on a slow line a few liars could use up the time before any honest source's
+  // turn. A staller gains nothing, since only bytes that came count.
+  void give_back_time_of(const Attempt& useless) {
+    if (deadline_ == SteadyTime::max() || errand_.has_fallback()) return;
+    const Milliseconds used = transport_.now() - began_at_ - (deadline_ - errand_.deadline);
+    deadline_ +=
+        transport_.give_back(std::min<Milliseconds>(used, Seconds{useless.bytes_received / kUselessBytesASecond}));
+  }
+
   std::size_t bytes_kept() const {
     std::size_t bytes = 0;
     for (const auto* attempts : {&attempts_, &set_aside_}) {
@@ -290,6 +303,7 @@ class Hedging {
   }
 
   void pass_over(std::size_t source, std::string cause, std::optional<Milliseconds> retry_after = {}) {
+    give_back_time_of(attempts_.at(source));
     attempts_.erase(source);
     problems_.push_back({name_of(source), std::move(cause)});
     const SteadyTime now = transport_.now();
@@ -303,6 +317,7 @@ class Hedging {
   const Errand& errand_;
   Milliseconds usual_wait_;
   SteadyTime began_at_ = transport_.now();
+  SteadyTime deadline_ = errand_.deadline;
   SteadyTime hedge_at_ = began_at_;
   SteadyTime last_start_ = began_at_;
   SteadyTime last_without_fallback_ = began_at_;

@@ -151,6 +151,7 @@ class HttpTransport : public client::Transport {
     auto& [id, transfer] =
         *std::ranges::find(transfers_, done.easy_handle, [](const auto& each) { return each.second.handle(); });
     client::Reply reply = reply_of(id, transfer, done.data.result);
+    reply.bytes_received = bytes_received(id);
     cancel(reply.id);
     return reply;
   }

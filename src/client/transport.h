@@ -14,6 +14,7 @@ namespace driftway::client {
 
 inline constexpr const char* kTooLargeForMemory = "its answer takes more memory than there is";
 inline constexpr int kStallsARefresh = 12;  // Four minutes by default: a new client's files at 32 kbit/s.
+inline constexpr int kMostStallsGivenBack = 4 * kStallsARefresh;
 
 // Sources that are asked together share the room of one largest file. But none can deny another an ordinary one.
 inline bool crowds_out_others(std::size_t its_bytes, std::size_t bytes_of_all) {
@@ -36,6 +37,7 @@ struct Reply {
   bool cause_is_lost = false;               // The source may have refused, but why was lost on the way.
   bool may_lack_file = false;               // It may have others.
   Sender sender;
+  std::size_t bytes_received = 0;  // On the line, even if the download then failed.
 
   Bytes required() && {
     if (!file) throw Error("{}", failure);
@@ -63,6 +65,13 @@ class Transport {
     return *deadline_;
   }
   void extend_deadline(Milliseconds more) { deadline_ = deadline() + more; }
+  // Moves the deadline by the time that a useless file took, up to a bound on the sum. Returns by how much.
+  Milliseconds give_back(Milliseconds wasted) {
+    const Milliseconds more = std::min(wasted, kMostStallsGivenBack * patience() - given_back_);
+    given_back_ += more;
+    extend_deadline(more);
+    return more;
+  }
 
   // One download, while no other runs.
   Reply get(const std::string& source, const std::string& path) {
@@ -72,6 +81,7 @@ class Transport {
 
  private:
   std::optional<SteadyTime> deadline_;
+  Milliseconds given_back_{};
 };
 
 // Over a function that returns a file or throws Error, and so makes one download at a time.
@@ -85,6 +95,7 @@ class BlockingTransport : public Transport {
     const SteadyTime began = now();
     try {
       reply_ = {.id = id, .file = get_(source, path)};
+      reply_->bytes_received = reply_->file->size();
     } catch (const Error& cause) {
       const bool may_be_refusal = !counts_as_silence(now() - began);
       reply_ = {.id = id, .failure = cause.what(), .cause_is_lost = may_be_refusal, .may_lack_file = may_be_refusal};

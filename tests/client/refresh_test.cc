@@ -9,7 +9,6 @@
 #include <set>
 
 #include "tests/client/mirror.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -82,7 +81,7 @@ class SimulatedTransport : public client::Transport {
 };
 
 // The client's own line is the bottleneck. A bundle has the size of a real one, and "junk" sources never end theirs.
-// That of a "twin" is wrong only at its end.
+// That of a "twin" is wrong only at its end, and a "cutter" breaks off there.
 class SharedLine : public client::Transport {
  public:
   static constexpr std::size_t kBundleBytes = 290'000;
@@ -95,7 +94,8 @@ class SharedLine : public client::Transport {
     const std::size_t size = path.ends_with("/refresh/new") ? kBundleBytes : 1;
     ++started;
     running_[id] = {.size = source == "junk" ? SIZE_MAX : size, .file = mirror_(path)};
-    if (source == "twin" && !path.ends_with("/statement")) running_[id].file.push_back(0);
+    if (source == "twin" && !path.ends_with("/statement")) running_[id].file->push_back(0);
+    if (source == "cutter") running_[id].file.reset();
   }
   void cancel(std::size_t id) override { running_.erase(id); }
   std::size_t bytes_received(std::size_t id) const override { return running_.at(id).received; }
@@ -107,7 +107,9 @@ class SharedLine : public client::Transport {
     for (; now_ < std::min(until, SteadyTime{1h}); now_ += kStep) {
       for (auto& [id, download] : running_) {
         download.received += bytes_a_step / running_.size();
-        if (download.received >= download.size) return client::Reply{id, running_.extract(id).mapped().file};
+        if (download.received < download.size) continue;
+        const auto ended = running_.extract(id);
+        return client::Reply{.id = id, .file = download.file, .bytes_received = download.size};
       }
     }
     return std::nullopt;
@@ -124,7 +126,7 @@ class SharedLine : public client::Transport {
   struct Download {
     std::size_t size = 0;
     std::size_t received = 0;
-    Bytes file;
+    std::optional<Bytes> file;
   };
   Mirror mirror_;
   std::map<std::size_t, Download> running_;
@@ -260,17 +262,25 @@ TEST_F(RefreshTest, OnASlowLineJunkThatLeadsDoesNotCrowdOutTheOnlyHonestSource) 
 }
 
 TEST_F(RefreshTest, OnASlowLineJunkOfTheTrueSizeDoesNotUseUpTheDefaultTime) {
-  const auto gets_past = [&](std::size_t twins) {
-    client = Client::open(encode(chain.network->genesis));
-    SharedLine line(at(7));
-    line.tells_sizes = true;
-    std::vector<std::string> sources(twins, "twin");
-    sources.emplace_back("honest");
-    client::refresh(client, sources, line, now);
-    return client.is_valid(now);
-  };
-  EXPECT_TRUE(gets_past(3));
-  KNOWN_BUG("junk-uses-up-a-slow-line", gets_past(20));
+  for (const char* liar : {"twin", "cutter"}) {
+    for (const std::size_t liars : {3, 20, 30}) {
+      client = Client::open(encode(chain.network->genesis));
+      SharedLine line(at(7));
+      line.tells_sizes = true;
+      std::vector<std::string> sources(liars, liar);
+      sources.emplace_back("honest");
+      client::refresh(client, sources, line, now);
+      EXPECT_TRUE(client.is_valid(now)) << liars << " " << liar;
+    }
+  }
+}
+
+TEST_F(RefreshTest, JunkProlongsARefreshOnlyUpToABound) {
+  client = Client::open(encode(chain.network->genesis));
+  SharedLine line(at(7));
+  line.tells_sizes = true;
+  client::refresh(client, std::vector<std::string>(100, "twin"), line, now);
+  EXPECT_EQ(line.now(), SteadyTime{20min});
 }
 
 TEST_F(RefreshTest, OnASlowLineJunkWithAHeadStartLosesTheLeadToASourceThatTellsItsSize) {
