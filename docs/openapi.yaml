@@ -557,7 +557,7 @@ components:
               epoch: *whole
               closed_at: *utcTime
               claimed_country: {type: string}
-              signs: &signs {type: string, description: "Any of beats-light, shifted, mass-join, went-dark and doubted, with spaces between them."}
+              signs: &signs {type: string, description: "Any of beats-light, shifted, mass-join, went-dark, doubted and turnover, with spaces between them."}
               relays: *whole
     AlarmedRelays:
       type: object
@@ -584,10 +584,11 @@ components:
     RoundTrips:
       type: object
       additionalProperties: false
-      minProperties: 4
+      minProperties: 5
       properties:
         network: *hash
         epoch: *whole
+        behind: *behind
         pages: *whole
         rows:
           type: array

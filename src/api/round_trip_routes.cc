@@ -1,5 +1,6 @@
 // What each relay reported about each partner. As text that is many times the block, so a large epoch comes in pages.
 #include "api/accounts.h"
+#include "api/period.h"
 #include "api/sheet.h"
 #include "api/verdict_filter.h"
 
@@ -45,7 +46,7 @@ Sheet round_trips_sheet(const Call& call) {
     ends = ends.first(std::min(ends.size(), kRelaysAPage));
   }
   const auto id_of = [&](RelayIndex relay) -> auto& { return accounts->verdict().relays[relay.value].id; };
-  Sheet sheet{{{"epoch", epoch}, {"pages", pages}},
+  Sheet sheet{{{"epoch", epoch}, {"behind", asks_for_outdated_held(call)}, {"pages", pages}},
               {"from", "to", "rtt_ms", "distance_km", "from_country", "to_country"}};
   for (const RelayIndex end : ends) {
     const Account account = accounts->account_of(end);

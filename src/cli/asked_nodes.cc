@@ -17,6 +17,11 @@ constexpr const char* kHowToAskAnother = "To ask another node, give --node or --
 
 }  // namespace
 
+bool has_caught_up(const Url& node, WhenBusy when_busy) {
+  HttpClient asked(node, kDefaultSourcePatience, when_busy);
+  return !asked.get("/v1/epochs/latest/statement", client::kNotCaughtUp).cause.contains(client::kNotCaughtUp);
+}
+
 void AskedNodes::add_options(CLI::App& command) {
   command.add_option("--node", nodes, "Any node's HTTP address. Give it again for one to fall back on")
       ->option_text("URL")
@@ -45,19 +50,27 @@ std::vector<Url> AskedNodes::urls() const {
   return {mirrors.begin(), mirrors.end()};
 }
 
-void AskedNodes::ask_in_turn(const std::function<void(const Url&, WhenBusy)>& ask) const {
-  std::vector<Url> turns = urls();
-  const std::size_t all = turns.size();
-  for (std::size_t turn = 0; turn < turns.size(); ++turn) {
-    const Url url = turns[turn];
+void AskedNodes::ask_in_turn(std::string_view epoch, const std::function<void(const Url&, WhenBusy)>& ask) const {
+  enum class Turn : std::uint8_t { kFirst, kWaiting, kThoughBehind };
+  std::multimap<Turn, Url> turns;
+  for (const Url& url : urls()) turns.emplace(Turn::kFirst, url);
+  for (bool may_wait = true; !turns.empty();) {
+    const auto [turn, url] = *turns.begin();
+    turns.erase(turns.begin());
+    const WhenBusy when_busy = turn == Turn::kFirst ? WhenBusy::kFail : WhenBusy::kWait;
     try {
-      if (turn == all) tell("waiting for {}, which can take five minutes", url);
-      ask(url, turn == all ? WhenBusy::kWait : WhenBusy::kFail);
+      if (turn == Turn::kWaiting) tell("waiting for {}, which can take five minutes", url);
+      if (epoch == "latest" && turn != Turn::kThoughBehind && !turns.empty() && !has_caught_up(url, when_busy)) {
+        turns.emplace(Turn::kThoughBehind, url);
+        continue;
+      }
+      ask(url, when_busy);
       if (!checkpoint.empty()) tell("this is the word of the node at {}", url);
       return;
     } catch (const Error& cause) {
-      if (turns.size() == all && dynamic_cast<const ServerBusy*>(&cause) != nullptr) {
-        turns.push_back(url);  // All nodes close an epoch at once.
+      if (turn == Turn::kFirst && dynamic_cast<const ServerBusy*>(&cause) != nullptr &&
+          std::exchange(may_wait, false)) {
+        turns.emplace(Turn::kWaiting, url);  // All nodes close an epoch at once.
       } else if (nodes.size() == 1) {
         throw;
       } else if (nodes.empty() && checkpoint.empty()) {

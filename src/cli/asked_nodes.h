@@ -16,6 +16,8 @@ namespace driftway {
 
 inline constexpr const char* kDefaultConfig = "/etc/driftway-audit/node.toml";
 
+bool has_caught_up(const Url& node, WhenBusy when_busy);  // By its own word. Throws Error.
+
 struct AskedNodes {
   std::filesystem::path config = kDefaultConfig;  // Counts only without the other two.
   std::vector<Url> nodes;
@@ -26,8 +28,8 @@ struct AskedNodes {
   std::vector<Url> urls() const;  // In the order in which to ask them. Throws Error.
 
   // Calls `ask` with one node after another, until it throws no Error. The first that was busy is then waited for.
-  // Throws Error if none answers.
-  void ask_in_turn(const std::function<void(const Url&, WhenBusy)>& ask) const;
+  // For the epoch "latest", nodes that are behind come last. Throws Error if none answers.
+  void ask_in_turn(std::string_view epoch, const std::function<void(const Url&, WhenBusy)>& ask) const;
 
   // The JSON of an epoch, which is as in --epoch.
   std::string file_of_epoch(HttpClient& node, std::string_view epoch, std::string_view file) const;

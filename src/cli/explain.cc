@@ -163,7 +163,7 @@ void run_explain(const ExplainOptions& options) {
   }
   std::string text;
   options.asked.ask_in_turn(
-      [&](const Url& url, WhenBusy when_busy) { text = explanation_from(url, options, when_busy); });
+      options.epoch, [&](const Url& url, WhenBusy when_busy) { text = explanation_from(url, options, when_busy); });
   write_output(text);
 }
 

@@ -17,7 +17,7 @@ struct HistoryOptions {
 };
 
 // `path` is a route's, less ".csv" or ".json". Of several nodes it takes the one that lacks the fewest epochs.
-void print_sheet(const HistoryOptions& options, const std::string& path);
+void print_sheet(const HistoryOptions& options, const std::string& asked_path);
 
 // From the epoch's block, which it downloads and checks. That is far smaller than the route's text.
 void print_round_trips(const HistoryOptions& options);

@@ -29,13 +29,12 @@ std::shared_ptr<const Network> network_served_by(const Url& node) {
   return std::make_shared<const Network>(std::move(genesis));
 }
 
-TimedEpoch timed_epoch_from(const Url& node, const HistoryOptions& options) try {
+TimedEpoch timed_epoch_from(const Url& node, const std::string& epoch, const HistoryOptions& options) try {
   const auto network = options.genesis.empty() ? network_served_by(node) : read_genesis_file(options.genesis);
   if (const auto& file = options.asked.checkpoint; !file.empty()) {
     require(client::read_client_file(file).checkpoint().network == network->id, "it is not the checkpoint's network");
   }
-  EpochExport exported =
-      checked_export({.node = node, .epoch = options.epoch.empty() ? "latest" : options.epoch}, network);
+  EpochExport exported = checked_export({.node = node, .epoch = epoch}, network);
   Context context(network, std::move(exported.state));
   history::Timings timings = history::timings_of(context, exported.record.body);
   return {exported.epoch, std::move(context.state.roster), std::move(timings)};
@@ -94,9 +93,14 @@ void print_round_trips(const HistoryOptions& options) {
   const std::string& code = options.query.at("country");
   const std::vector<Country> countries = code.empty() ? std::vector<Country>{} : parse_countries(code);
   TimedEpoch timed;
-  options.asked.ask_in_turn([&](const Url& node, WhenBusy /*when_busy*/) { timed = timed_epoch_from(node, options); });
+  bool is_behind = false;
+  const std::string epoch = options.epoch.empty() ? "latest" : options.epoch;
+  options.asked.ask_in_turn(epoch, [&](const Url& node, WhenBusy when_busy) {
+    is_behind = epoch == "latest" && !has_caught_up(node, when_busy);
+    timed = timed_epoch_from(node, epoch, options);
+  });
   const std::vector<bool> wanted = ends_wanted(timed, options.query.at("relay"), countries);
-  const auto& [schedule, measurements] = timed.timings;
+  const auto& [schedule, measurements, entered] = timed.timings;
 
   const bool is_json = options.format == "json";
   if (is_json) write_output(fmt::format(R"({{"epoch":{},"rows":[)", timed.epoch.value));
@@ -111,6 +115,7 @@ void print_round_trips(const HistoryOptions& options) {
   }
   if (is_json) write_output("\n]}\n");
   tell("{} rows for epoch {}", writer.rows(), timed.epoch.value);
+  if (is_behind) throw Error("the node is behind, or the log has stalled: ask another node, or give --epoch");
 }
 
 }  // namespace driftway

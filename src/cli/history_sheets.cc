@@ -2,6 +2,7 @@
 
 #include "cli/history.h"
 #include "cli/terminal_text.h"
+#include "client/served_files.h"
 #include "files/whole_file.h"
 #include "http/client/client.h"
 #include "http/client/url_text.h"
@@ -29,9 +30,12 @@ std::string query_text(const HistoryOptions& options) {
   return text;
 }
 
-NodesSheet sheet_from(const Url& node, const std::string& target) {
-  Json sheet =
-      Json::parse(HttpClient(node, kDefaultSourcePatience, WhenBusy::kWait).get(target).required(), nullptr, false);
+NodesSheet sheet_from(const Url& node, const std::string& target, WhenBusy when_busy = WhenBusy::kWait) {
+  HttpClient asked(node, kDefaultSourcePatience, when_busy);
+  Download answer = asked.get(target, client::kNotCaughtUp);
+  const bool is_of_held = answer.cause.contains(client::kNotCaughtUp);
+  if (is_of_held) answer = asked.get(client::held_path(target));
+  Json sheet = Json::parse(answer.required(), nullptr, false);
   const auto is_like_the_first = [&](const Json& row) {
     return row.is_object() && row.size() == sheet["rows"][0].size();
   };
@@ -40,7 +44,7 @@ NodesSheet sheet_from(const Url& node, const std::string& target) {
     throw Error("{} did not answer as a Driftway Audit node does", node);
   }
   const auto missing = sheet.value("epochs_missing", std::uint64_t{});
-  const bool is_behind = sheet.value("behind", Json()) == true;
+  const bool is_behind = is_of_held || sheet.value("behind", Json()) == true;
   const bool may_be_behind = is_behind || (sheet.contains("last_epoch") && !sheet.contains("behind"));
   return {node, std::move(sheet), missing, is_behind, may_be_behind};
 }
@@ -48,16 +52,25 @@ NodesSheet sheet_from(const Url& node, const std::string& target) {
 NodesSheet fullest_sheet(const AskedNodes& asked, const std::string& target) {
   const std::vector<Url> nodes = asked.urls();
   std::optional<NodesSheet> best;
-  for (const Url& node : nodes) {
+  std::optional<Url> busy;
+  const auto ask = [&](const Url& node, WhenBusy when_busy) {
     try {
-      NodesSheet found = sheet_from(node, target);
+      NodesSheet found = sheet_from(node, target, when_busy);
       asked.check_network_of(found.sheet);
       if (!best || found.lack() < best->lack()) best = std::move(found);
-      if (!best->may_be_behind && best->epochs_missing == 0) break;
     } catch (const Error& failure) {
       if (nodes.size() == 1) throw;
+      if (!busy && dynamic_cast<const ServerBusy*>(&failure) != nullptr) busy = node;
       tell("{}", failure.what());
     }
+  };
+  for (const Url& node : nodes) {
+    ask(node, nodes.size() == 1 ? WhenBusy::kWait : WhenBusy::kFail);
+    if (best && !best->may_be_behind && best->epochs_missing == 0) return std::move(*best);
+  }
+  if (busy) {
+    tell("waiting for {}, which can take five minutes", *busy);
+    ask(*busy, WhenBusy::kWait);
   }
   if (!best) throw Error("none of the {} nodes has the answer", nodes.size());
   return std::move(*best);
@@ -123,8 +136,9 @@ std::string scope_of(const NodesSheet& found) {
 
 }  // namespace
 
-void print_sheet(const HistoryOptions& options, const std::string& path) {
-  NodesSheet found = fullest_sheet(options.asked, path + ".json" + query_text(options));
+void print_sheet(const HistoryOptions& options, const std::string& asked_path) {
+  NodesSheet found = fullest_sheet(options.asked, asked_path + ".json" + query_text(options));
+  const std::string path = found.is_behind ? client::held_path(asked_path) : asked_path;
   for (const std::string& target : pages_of(found, options, path + ".json") | std::views::drop(1)) {
     Json& rows = found.sheet["rows"];
     for (NodesSheet page = sheet_from(found.node, target); Json & row : page.sheet["rows"]) {

@@ -75,7 +75,7 @@ void run_preview(const PreviewOptions& options) {
                   decimal_text(prospective_line(options.line_ms).count(), 3));
   if (!options.pings.empty()) file += "&ping=" + url_escaped(fmt::to_string(fmt::join(options.pings, ",")));
   std::string text;
-  options.asked.ask_in_turn([&](const Url& url, WhenBusy when_busy) {
+  options.asked.ask_in_turn(options.epoch, [&](const Url& url, WhenBusy when_busy) {
     HttpClient node(url, kPreviewPatience, when_busy);
     const std::string body = options.asked.file_of_epoch(node, options.epoch, file);
     try {

@@ -9,7 +9,7 @@
 
 namespace driftway::history {
 
-enum class Sign : std::uint8_t { kBeatsLight, kShifted, kMassJoin, kWentDark, kDoubted, kLast = kDoubted };
+enum class Sign : std::uint8_t { kBeatsLight, kShifted, kMassJoin, kWentDark, kDoubted, kTurnover, kLast = kTurnover };
 std::string_view to_string(Sign sign);
 
 struct Signs {
@@ -41,6 +41,7 @@ struct Alarm {
 struct Timings {
   Schedule schedule;
   Measurements measurements;
+  std::vector<Epoch> entered;  // By relay: since when the roster has had its present entry.
 };
 
 // A country may go dark, or a crowd arrive, over several epochs.

@@ -130,6 +130,7 @@ TEST_F(SealedLog, TheGroupsThatACutOffNodeHoldsSayThatTheyAreBehind) {
   EXPECT_EQ(answer("/v1/epochs/held/groups.json").at("behind"), false);
   view.caught_up = false;
   EXPECT_EQ(answer("/v1/epochs/held/groups.json").at("behind"), true);
+  EXPECT_EQ(answer("/v1/epochs/held/round-trips.json").at("behind"), true);
   EXPECT_EQ(answer("/v1/epochs/4/groups.json").at("behind"), false);
 }
 

@@ -1,0 +1,53 @@
+"""`history` passes over a node that is behind or busy, and never gives its answer as the newest."""
+
+import json
+import unittest
+
+from mirrors import MirrorsTest
+from network import need
+
+NOT_CAUGHT_UP = "this node has not yet caught up with its peers"
+
+
+class HistoryTest(MirrorsTest):
+    def refusing(self, cause):
+        """It holds only the epoch before the last, and refuses the latest."""
+        body = json.dumps({"error": {"field": "epoch", "cause": cause}}).encode()
+
+        def answer(asked):
+            if "latest" in asked.path:
+                self.refusals += 1
+                return asked.reply(body, "Retry-After: 1", "Content-Type: application/json", status=503)
+            return asked.reply(self.file(asked.path.replace("held", str(self.last - 1))))
+
+        self.refusals = 0
+        return self.serve(answer)
+
+    def history(self, *words):
+        done = self.audit("history", *words, "--format", "json")
+        print(done.stderr)
+        return done.returncode, json.loads(done.stdout)["epoch"]
+
+    def test_the_latest_alarms_wait_for_no_node_while_another_has_them(self):
+        need(lambda: self.file(f"/v1/epochs/{self.last - 1}/alarms.json"), "the alarms")
+        for cause in (NOT_CAUGHT_UP, "busy"):
+            nodes = ["--node", self.refusing(cause), "--node", self.honest]
+            self.assertEqual(self.history("alarms", "--epoch", "latest", *nodes), (0, self.last))
+            self.assertEqual(self.refusals, 1)
+        behind = ["alarms", "--epoch", "latest", "--node", self.refusing(NOT_CAUGHT_UP)]
+        self.assertEqual(self.history(*behind), (1, self.last - 1))
+
+    def test_round_trips_come_from_a_node_that_is_behind_only_as_a_failure(self):
+        behind = ["round-trips", "--node", self.refusing(NOT_CAUGHT_UP)]
+        self.assertEqual(self.history(*behind, "--node", self.honest), (0, self.last))
+        self.assertEqual(self.history(*behind), (1, self.last - 1))
+        self.assertEqual(self.history(*behind, "--epoch", self.last - 1), (0, self.last - 1))
+
+    def test_an_explanation_comes_from_a_node_that_is_behind_only_as_a_last_resort(self):
+        behind = ["explain", "relay-00000", "--json", "--node", self.refusing(NOT_CAUGHT_UP)]
+        self.assertEqual(json.loads(self.audit(*behind, "--node", self.honest).stdout)["epoch"], self.last)
+        self.assertEqual(json.loads(self.audit(*behind).stdout)["epoch"], self.last - 1)
+
+
+if __name__ == "__main__":
+    unittest.main()
