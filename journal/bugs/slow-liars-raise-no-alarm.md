@@ -1,6 +1,6 @@
 # Verified liars who arrive a few at a time raise no alarm
 
-Status: open
+Status: fixed
 
 - **Found by** a model that measured the alarms. About a fifth of the lab's late attacks raised none.
 - **Cause.** Each sign needed many relays in one place and epoch. [Liars whom the rule refuses](refused-liars-raise-no-alarm.md) now add up. Those whom it verifies look like a country that grows.
@@ -13,5 +13,8 @@ Status: open
   | [The same, if the roster grew by as many](../history/whole-network.patch) | 48 | 49 | 9 |
 
   As many honest relays come and go in five hours of a rough world.
-- **What is left.** Alarms read the same claims and times as the rule. So a sign that told these liars from honest newcomers would be a better rule, and belongs there. One that only counts joins misses whoever comes as slowly as honest relays do.
-- **Tests.** `AlarmsTest.LiarsWhoTakeOverACountryAFewAtATimeRaiseOne` is expected to fail.
+- **Fix.** Both variants looked back five epochs, and liars can be slower than any window. But the roster says since when it has had each entry. So the sign `turnover` needs no window: it looks for any epoch since which half of a country is new, beyond the churn of the rest of the network.
+  In 20 cases of `trickle` from seed 920000, with 2,000 relays for 24 epochs, it is raised 14 times, and nine cases have an alarm where eight had. The other families are found as before.
+- **Cost.** Three more alarms in six calm weeks, all for one country that hovered at the bar. Epochs that a node has already examined do not get the sign.
+- **What no sign can do.** Verified liars who stay a minority of their country, or come no faster than the network's churn, have the claims, dates and findings of honest newcomers. Only their times could tell them apart, and the rule has found that those fit.
+- **Tests.** In `AlarmsTest`: `LiarsWhoTakeOverACountryAFewAtATimeRaiseOne` and `ACountryThatGrowsAsTheNetworkDoesRaisesNone`.

@@ -25,6 +25,14 @@ std::vector<PlayedAlarm> play_for_alarms(const Case& which, Epoch last) {
       if (round.scenario.cast[relay].colludes) colluders.insert(roll.back().id);
     }
     timings.push_front({round.schedule, round.measurements});
+    timings.front().entered.resize(roll.size(), round.epoch);
+    if (rolls.size() > 1) {
+      for (std::size_t row = 0; const std::optional<RelayIndex> place : history::places_in(rolls[1], roll)) {
+        const bool is_same = place && rolls[1][place->value].mark.claim == roll[row].mark.claim;
+        if (is_same) timings[0].entered[row] = timings[1].entered[place->value];
+        ++row;
+      }
+    }
     if (rolls.size() > history::kAlarmEpochs) rolls.pop_back();
     if (timings.size() > 2) timings.pop_back();
 

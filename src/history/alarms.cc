@@ -1,10 +1,12 @@
 #include "history/alarms.h"
 
 #include <map>
+#include <set>
 #include <utility>
 
 #include "geo/places.h"
 #include "history/odd_times.h"
+#include "history/turnover.h"
 
 namespace driftway::history {
 namespace {
@@ -230,6 +232,18 @@ class Doubts {
   std::vector<ByCountry> counts_;
 };
 
+// When it first holds, and not for a crowd that came at once, which has its own sign.
+void raise_turnover(Raised& raised, const AlarmWindow& window) {
+  const Roll& last = *window.rolls[1];
+  const std::map<Area, std::int64_t> before = count_by_area(last, in_new_majority(last, window.timings[1]->entered));
+  std::set<Country> joined;
+  for (const Alarm& alarm : raised.alarms()) {
+    if (alarm.signs().has(Sign::kMassJoin)) joined.insert(alarm.country);
+  }
+  raised.list(Sign::kTurnover, *window.rolls[0], in_new_majority(*window.rolls[0], window.timings[0]->entered),
+              [&](const Area& area) { return !area.second && !before.contains(area) && !joined.contains(area.first); });
+}
+
 Raised signs_in_rolls(std::span<const Roll* const> rolls) {
   Raised raised;
   if (rolls.size() < 2) return raised;
@@ -252,7 +266,7 @@ Raised signs_in_rolls(std::span<const Roll* const> rolls) {
 }  // namespace
 
 std::string_view to_string(Sign sign) {
-  constexpr std::array kNames{"beats-light", "shifted", "mass-join", "went-dark", "doubted"};
+  constexpr std::array kNames{"beats-light", "shifted", "mass-join", "went-dark", "doubted", "turnover"};
   return kNames.at(std::to_underlying(sign));
 }
 
@@ -281,6 +295,7 @@ std::vector<Alarm> alarms_of(const AlarmWindow& window) {
     const Timings& last_timings = *window.timings.at(1);
     fast_before = count_by_area(last, beat_light(last, last_timings).plainly);
     raised.where_many(Sign::kShifted, kOddTimesBar, roll, have_shifted(roll, timings, last, last_timings));
+    raise_turnover(raised, window);
   }
   raised.where_many(Sign::kBeatsLight, kOddTimesBar, roll, beat_light(roll, timings), std::move(fast_before));
   return raised.alarms();
@@ -288,7 +303,7 @@ std::vector<Alarm> alarms_of(const AlarmWindow& window) {
 
 std::vector<Alarm> revised_alarms(std::span<const Roll* const> rolls, const std::vector<Alarm>& earlier) {
   Raised raised = signs_in_rolls(rolls);
-  for (const Sign timed : {Sign::kBeatsLight, Sign::kShifted}) raised.keep(timed, earlier);
+  for (const Sign timed : {Sign::kBeatsLight, Sign::kShifted, Sign::kTurnover}) raised.keep(timed, earlier);
   return raised.alarms();
 }
 

@@ -137,6 +137,7 @@ Timings timings_of(const Context& context, const Body& body) {
   if (context.state.rules != RuleVersion{1}) {
     for (RoundTrip& trip : timings.measurements) trip = trip.unmarked();
   }
+  for (const Relay& relay : context.state.roster) timings.entered.push_back(relay.last_change);
   return timings;
 }
 

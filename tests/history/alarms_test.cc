@@ -8,7 +8,6 @@
 #include "geo/latency_model.h"
 #include "geo/places.h"
 #include "lab/alarms/watched_play.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::history {
 namespace {
@@ -76,6 +75,10 @@ class AlarmsTest : public ::testing::Test {
         timings.measurements.push_back(reported(hosts[relay.value], hosts[partner.value]));
       }
     }
+    for (const auto& [id, mark] : roll) {
+      const Epoch epoch{static_cast<std::uint32_t>(rolls_.size())};
+      timings.entered.push_back(entered_.try_emplace({id, mark.claim}, epoch).first->second);
+    }
     AlarmWindow window;
     for (std::size_t back = 0; back < std::min(rolls_.size(), kAlarmEpochs); ++back) {
       window.rolls.push_back(&rolls_[back]);
@@ -94,6 +97,7 @@ class AlarmsTest : public ::testing::Test {
 
  private:
   std::map<std::string, Host> hosts_;
+  std::map<std::pair<std::string, Claim>, Epoch> entered_;
   std::deque<Roll> rolls_;
   std::deque<Timings> timings_;
 };
@@ -145,7 +149,7 @@ TEST_F(AlarmsTest, RefusedLiarsWhoArriveAFewAtATimeRaiseOneOnceTheyAreMostOfThei
     find("liar", Reason::kContested);
     std::ranges::copy(close(), std::back_inserter(raised));
   }
-  EXPECT_THAT(raised, ElementsAre("IS 52 doubted"));
+  EXPECT_THAT(raised, ElementsAre("IS 20 turnover", "IS 52 doubted"));
 }
 
 TEST_F(AlarmsTest, RefusedLiarsWhoSpreadOverManyCountriesAndHoursRaiseThemOnce) {
@@ -160,13 +164,23 @@ TEST_F(AlarmsTest, RefusedLiarsWhoSpreadOverManyCountriesAndHoursRaiseThemOnce) 
 }
 
 TEST_F(AlarmsTest, LiarsWhoTakeOverACountryAFewAtATimeRaiseOne) {
-  bool is_raised = false;
+  std::vector<std::string> raised;
   for (int epoch = 0; epoch < 20; ++epoch) {
     add("liar", 2, kReykjavik);
     change("liar", [](Host& host) { host = {host.mark, kVienna, true}; });
-    is_raised |= !close().empty();
+    std::ranges::copy(close(), std::back_inserter(raised));
   }
-  KNOWN_BUG("slow-liars-raise-no-alarm", is_raised);
+  EXPECT_THAT(raised, ElementsAre("IS 20 turnover"));
+}
+
+TEST_F(AlarmsTest, ACountryThatGrowsAsTheNetworkDoesRaisesNone) {
+  for (std::size_t epoch = 0; epoch < 12; ++epoch) {
+    add("islander", 2, kReykjavik);
+    for (const Place& town : places(Spacing::k960Km).subspan(epoch % 3 * 20, 20)) {
+      add("grown", 1, {town.country, town.position});
+    }
+    expect_quiet(1);
+  }
 }
 
 TEST_F(AlarmsTest, ACountryThatStaysDarkRaisesOneAndAnHoursOutageNone) {

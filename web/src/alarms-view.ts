@@ -17,6 +17,7 @@ const SIGNS = new Map([
   ["mass-join", "Many relays began to claim one place in one epoch."],
   ["went-dark", "Most of the country's verified relays have been offline or gone for two epochs."],
   ["doubted", "Most of the country's relays answer but are not verified, or far more of the network's than lately."],
+  ["turnover", "Most of the country's relays are new, and far more of them than elsewhere."],
 ]);
 
 function listed(request: Request, { network, rows }: Sheet<AlarmedRelay>, epoch: number): Child[] {
