@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "http/client/transfer.h"
+#include "http/message.h"
 
 namespace driftway {
 
@@ -12,8 +13,8 @@ void post_json(const Url& url, const std::string& body, const std::string& key, 
                         ("Idempotency-Key: " + key).c_str()),
       curl_slist_free_all);
   HttpTransfer transfer(patience, proxy);
-  CURL* curl =
-      transfer.prepare(url, url.with_secret().ends_with('/') ? "/" : "", HttpTransfer::Clock::now() + patience);
+  CURL* curl = transfer.prepare(url, url.with_secret().ends_with('/') ? "/" : "",
+                                HttpTransfer::Clock::now() + patience + Seconds{body.size() / kSlowestBytesASecond});
   curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 0L);  // It would go on as a GET, and that success would lose the body.
   curl_easy_setopt(curl, CURLOPT_USERAGENT, "driftway-audit");
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());

@@ -61,7 +61,7 @@ CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_
   header_bytes_ = 0;
   zipped_hop_.reset();
   refusal_ = nullptr;
-  received_ = 0;
+  bytes_moved_ = 0;
   deadline_ = deadline;
   began_at_ = moved_at_ = looked_at_ = Clock::now();
   CURL* curl = curl_.get();
@@ -122,14 +122,15 @@ void HttpTransfer::take_body(std::string_view bytes) {
 }
 
 // libcurl calls this at least once a second. Any longer was this process's own pause, for which no server is to blame.
-int HttpTransfer::is_overdue(void* self, curl_off_t /*expected*/, curl_off_t received, curl_off_t, curl_off_t) {
+int HttpTransfer::is_overdue(void* self, curl_off_t /*expected*/, curl_off_t received, curl_off_t, curl_off_t sent) {
+  const curl_off_t moved = received + sent;
   HttpTransfer& transfer = *static_cast<HttpTransfer*>(self);
   const Clock::time_point now = Clock::now();
   if (const auto pause = now - std::exchange(transfer.looked_at_, now); pause > kLongestBetweenLooks) {
     for (Clock::time_point* time : {&transfer.began_at_, &transfer.moved_at_, &transfer.deadline_}) *time += pause;
   }
-  if (std::exchange(transfer.received_, received) != received) transfer.moved_at_ = now;
-  const Clock::time_point slow_line = transfer.began_at_ + Milliseconds{1000 * received / kSlowestBytesASecond};
+  if (std::exchange(transfer.bytes_moved_, moved) != moved) transfer.moved_at_ = now;
+  const Clock::time_point slow_line = transfer.began_at_ + Milliseconds{1000 * moved / kSlowestBytesASecond};
   return now > std::min(std::min(transfer.moved_at_, slow_line) + transfer.patience_, transfer.deadline_) ? 1 : 0;
 }
 

@@ -72,7 +72,7 @@ class HttpTransfer {
   Clock::time_point began_at_;
   Clock::time_point moved_at_;
   Clock::time_point looked_at_;
-  curl_off_t received_ = 0;
+  curl_off_t bytes_moved_ = 0;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
 };
 

@@ -48,6 +48,8 @@ std::string host_of(const std::string& url) {
 
 std::string port_of(const std::string& url) { return part_of(url, CURLUPART_PORT); }
 
+bool has_path(const std::string& url) { return part_of(url, CURLUPART_PATH).size() > 1; }
+
 bool names_onion(const std::string& url) { return host_of(url).ends_with(".onion"); }
 
 std::string proxy_url(const std::string& proxy) {

@@ -15,6 +15,7 @@ std::string host_of(const std::string& url);
 std::string port_of(const std::string& url);  // Its scheme's, if it names none.
 bool names_loopback(const std::string& url);
 
+bool has_path(const std::string& url);
 bool names_onion(const std::string& url);
 
 // A bare HOST:PORT is SOCKS5. Every kind of SOCKS becomes the one in which the proxy resolves names, and not this
