@@ -55,6 +55,14 @@ void remove_expired_states(const fs::path& beside) {
   }
 }
 
+bool is_genesis_file(const fs::path& path) try {
+  if (std::error_code absent; !fs::is_regular_file(path, absent)) return false;
+  decode<Genesis>(bytes_of(read_file(path)));
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 void require_current(const Client& client, WallTime now, std::string_view doubt) {
   if (client.is_current(now)) return;
   throw Failure(Cause::kNoVerdict,
@@ -75,12 +83,14 @@ Client read_client_file(const fs::path& path) {
   try {
     return Client::open(bytes_of(bytes));
   } catch (const Invalid& cause) {
-    throw Error("{} is not a checkpoint, a saved state or a genesis file: {}", path.string(),
-                binary_fault(bytes, cause));
+    throw Error(
+        "{} is not a checkpoint, a saved state or a genesis file, or it was cut short, edited or copied as text: {}",
+        path.string(), binary_fault(bytes, cause));
   }
 }
 
 Client ClientFiles::open(WallTime now) {
+  if (is_genesis_file(state_)) throw Error("the state would replace {}, which is a genesis file", state_.string());
   if (checkpoint_.empty()) {
     if (!fs::exists(state_)) throw Error("it needs a checkpoint, or a state file from an earlier run");
     return read_client_file(state_);

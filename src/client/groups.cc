@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/quoted_text.h"
+#include "files/content.h"
 #include "files/csv_reader.h"
 #include "geo/country_codes.h"
 
@@ -36,12 +37,26 @@ void Groups::read(const std::filesystem::path& path) {
   read_csv(path, {.required = {"group", "countries"}}, [&](const CsvRow& row) {
     const std::string name = group_name(row.text("group"));
     if (members_.contains(name)) throw Invalid("there already is a group {}", quoted_text(name));
+    // With a column for notes, "DE,FR" without quotes is a whole row, and its group would lack France.
+    const auto is_stray_member = [&](const std::string& other) {
+      return group_name(other) != name && other != row.text("countries") && names_members(other);
+    };
+    const std::vector<std::string> cells = row.cells();
+    if (const auto stray = std::ranges::find_if(cells, is_stray_member, visible_part); stray != cells.end()) {
+      throw Invalid("{} is outside the column countries; put spaces between a group's members", quoted_text(*stray));
+    }
     const std::string cell = boost::replace_all_copy(std::string(row.text("countries")), "\u00a0", " ");
     std::vector<std::string> items;
     boost::split(items, cell, [](char letter) { return std::string_view(" ,;\t\r\n").contains(letter); });
     std::erase(items, "");
     members_.emplace(name, countries_in(boost::join(items, ",")));
   });
+}
+
+bool Groups::names_members(std::string_view text) const try {
+  return !countries_in(text).empty();
+} catch (const Invalid&) {
+  return false;
 }
 
 std::vector<Country> Groups::countries_in(std::string_view list) const {

@@ -22,6 +22,8 @@ class Groups {
   std::vector<Country> countries_in(std::string_view list) const;
 
  private:
+  bool names_members(std::string_view text) const;
+
   std::map<std::string, std::vector<Country>> members_;  // By name, in lower case and with its '@'.
 };
 

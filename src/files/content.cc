@@ -50,14 +50,16 @@ std::string visible_part(const std::string& text) {
 
 bool is_compressed(std::string_view content) {
   const bool is_bzip2 = content.starts_with("BZh") && content.substr(0, 10).ends_with("1AY&SY");
-  return is_bzip2 || content.starts_with("\x1f\x8b") || content.starts_with("PK\x03\x04");
+  constexpr std::array kMarks{"\x1f\x8b", "PK\x03\x04", "\3757zXZ", "\x28\xb5\x2f\xfd"};
+  return is_bzip2 || std::ranges::any_of(kMarks, [&](const char* mark) { return content.starts_with(mark); });
 }
 
 std::string binary_fault(std::string_view content, const Invalid& cause) {
   if (content.empty()) return "it is empty";
   if (is_compressed(content)) return "it is compressed; unpack it first";
   const auto is_control = [](unsigned char letter) { return letter < '\t'; };
-  if (std::ranges::none_of(content, is_control) || content.starts_with(kByteOrderMark)) {
+  if (std::ranges::none_of(content, is_control) || content.starts_with(kByteOrderMark) ||
+      content.starts_with("\xff\xfe") || content.starts_with("HTTP/")) {
     return "it is text, as a failed download or an editor leaves; get the binary file again";
   }
   return cause.what();

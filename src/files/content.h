@@ -18,7 +18,7 @@ std::string read_text_file(const std::filesystem::path& path);
 std::string_view without_invisibles(std::string_view text);
 std::string visible_part(const std::string& text);  // The same, and without any white space at its ends.
 
-bool is_compressed(std::string_view content);  // With gzip, bzip2 or zip.
+bool is_compressed(std::string_view content);  // With gzip, bzip2, zip, xz or zstd.
 
 // Why `content` is not the binary file that was expected: what it is instead, if that shows, or else the decoder's
 // word.

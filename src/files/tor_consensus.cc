@@ -160,6 +160,9 @@ std::optional<std::string> tor_fingerprint(std::string_view text) {
 }
 
 TorConsensus parse_tor_consensus(std::string_view text, std::string_view name) {
+  if (text.contains('\r') && !text.contains('\n')) {
+    throw Error("{}: its lines end in carriage returns alone; use the file as Tor wrote it", name);
+  }
   ConsensusReader reader;
   std::size_t number = 0;
   for (const auto line : std::views::split(text, '\n')) {

@@ -35,6 +35,18 @@ class ClientFilesTest(MirrorsTest):
         self.assertEqual(self.shown("--from", self.honest, checkpoint=checkpoint), self.last)
         self.assertEqual(self.checkpoint_of(self.last).stat().st_size, checkpoint.stat().st_size)
 
+    def test_a_state_replaces_no_genesis_and_a_mangled_file_gets_its_likely_cause(self):
+        genesis, fetch = self.genesis.read_bytes(), ["fetch", "--from", self.honest]
+        for start in ([], ["--checkpoint", self.genesis]):
+            self.assertIn("is a genesis file", self.audit(*fetch, *start, "--state", self.genesis).stderr)
+        self.assertEqual(self.genesis.read_bytes(), genesis)
+        mangled = self.folder / "mangled"
+        mangled.write_bytes(genesis + b"\n")
+        self.assertIn("copied as text", self.audit(*fetch, "--checkpoint", mangled).stderr)
+        mangled.write_bytes(b"network-status-version 3\rvote-status consensus\r")
+        done = self.audit(*fetch, "--checkpoint", self.genesis, "--consensus", mangled)
+        self.assertIn("carriage returns", done.stderr)
+
     def test_a_slow_run_does_not_overwrite_a_later_state(self):
         asked, release = threading.Event(), threading.Event()
         slow = self.mirror(self.last - 1, lambda _: (asked.set(), release.wait()) and None)

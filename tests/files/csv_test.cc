@@ -108,6 +108,12 @@ TEST(BinaryFault, SaysWhatTheFileIsInstead) {
   EXPECT_EQ(binary_fault("", cause), "it is empty");
   EXPECT_THAT(binary_fault("<html>404</html>\r\n", cause), HasSubstr("it is text"));
   EXPECT_THAT(binary_fault("\x1f\x8b\x08", cause), HasSubstr("compressed"));
+  for (const char* packed : {"\3757zXZ\x01", "\x28\xb5\x2f\xfd\x04"}) {
+    EXPECT_THAT(binary_fault(packed, cause), HasSubstr("compressed"));
+  }
+  for (const char* redirected : {"\xff\xfe\x02", "HTTP/1.1 200 OK\r\n\r\n\x02"}) {
+    EXPECT_THAT(binary_fault(redirected, cause), HasSubstr("it is text"));
+  }
   EXPECT_EQ(binary_fault("\x02\x03net", cause), "cut short");
 }
 
