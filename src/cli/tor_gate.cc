@@ -53,6 +53,7 @@ std::optional<Endpoint> TorGate::endpoint_of(const std::string& proxy) {
   const std::string rest = url.substr(url.find("://"));  // libcurl parses only the schemes that it can download from.
   const std::string host = host_of("http" + rest);
   if (!is_socks(url) || !names_loopback("http" + rest) || host.starts_with('[')) return std::nullopt;
+  if (has_path("http" + rest)) return std::nullopt;  // That of a Unix socket, which has no source address.
   const std::string port = port_of("http" + rest);
   return Endpoint{parse_ip(host == "localhost" ? "127.0.0.1" : host),
                   port == port_of("https" + rest) ? static_cast<std::uint16_t>(std::stoi(port)) : kDefaultSocksPort};
