@@ -3,10 +3,12 @@
 Status: open
 
 - **Found by** the model that mended [single runs' lists](single-list-outlives-its-verdict.md).
-- **Cause.** A file cannot expire by itself, and Tor has no option that does. SIGKILL or a power cut ends `--follow` until it is restarted. The process that a single run leaves is also ended by any reboot, and by systemd when a timer's command has finished. The list then stays until the next run.
+- **Cause.** A file cannot expire by itself, and Tor has no option that does. After SIGKILL or a power cut, the list stays until the next run.
+- **Mended.** The process that a single run leaves also ended at any reboot, at a logout, and when a systemd timer's command had finished. It now withdraws the list at every signal that it can catch, as `--follow` does, and tells the hook and the system's log why.
+- **Cost.** After a reboot the file has the refusal until the next run. A timer's service needs `KillMode=process`.
 - **Tried.** That process, which is kept. And on a real Tor, a fragment that has the refusal, and includes the list from its keeper's `/proc/PID/fd`.
   With the keeper killed, a Tor that started anew had the refusal. But one that ran on kept the list, and the file no longer showed the list to any other reader. It is not kept.
 - **No mend exists for a Tor that runs on.** It has the list in its memory, and only some process can make it read the file again.
-- **Other designs.** To refuse at SIGTERM would withdraw each list that a systemd timer writes, at once. To demand `--follow` would break the manual's own example, and every cron job. To leave no process brings the whole bug back.
+- **Other designs.** To demand `--follow` would break the manual's own example, and every cron job. To leave no process brings the whole bug back.
 - **What the process breaks.** Ids or a torrc that `--out` wrote as a record are replaced at the expiry, and a hook can run a second time. A job that renews its list in time sees no change.
-- **Tests.** `faults.choice.a_list_is_withdrawn_though_no_process_is_left_to_do_it`, which is expected to fail.
+- **Tests.** `faults.choice.a_list_is_withdrawn_though_no_process_is_left_to_do_it`, which is expected to fail. `a_list_is_withdrawn_when_a_shutdown_ends_its_keeper` passes.

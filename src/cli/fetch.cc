@@ -43,9 +43,7 @@ RelayList fetch_once(const FetchOptions& options, std::optional<UpdateLock>& loc
 // A run whose hook fails, or that is ended, as by `timeout` while its mirrors hang, has failed like any other.
 void fetch_into(KeptList& file, const FetchOptions& options, std::optional<EndingSignals>& ending) {
   std::optional<UpdateLock> lock;
-  // Any other file may be a record, such as a dated one that the hook uploads, and to withdraw that would lose it.
-  const bool is_restriction = options.list.is_bare() || (!options.hook.empty() && std::filesystem::exists(options.out));
-  if (options.out.empty() && !is_restriction) return write_output(fetch_once(options, lock).text);
+  if (options.out.empty() && !file.is_restriction()) return write_output(fetch_once(options, lock).text);
 
   const EndingSignals& signals = ending.emplace();
   const auto refuse_at = [&](int signal) { file.refuse(fmt::format("fetch was ended by signal {}", signal).c_str()); };
@@ -63,7 +61,7 @@ void fetch_into(KeptList& file, const FetchOptions& options, std::optional<Endin
     signals.end_by(signal);
   }
   if (!file.finish()) throw Error("--hook failed, so {} allows no relay", options.out.string());
-  if (is_restriction) file.withdraw_at(listing.valid_until, ending);
+  if (file.is_restriction()) file.withdraw_at(listing.valid_until, signals);
 }
 
 void check_out_is_no_input(const FetchOptions& options) {
@@ -86,9 +84,8 @@ void check_proxy_is_separate(const FetchOptions& options) {
   if (!may_be_tor || is_exempt || options.has_separate_proxy) return;
   throw Error(
       "if the SOCKS proxy is the Tor that reads this torrc, the first refusal would cut fetch off from the mirrors for "
-      "good. Only --follow, for the exit hop and with a --proxy at 127.0.0.1, can get past that. Otherwise make the "
-      "proxy a "
-      "second Tor that does not include the file, and say so with --separate-proxy");
+      "good. Only --follow, for the exit hop and with a --proxy at a port of 127.0.0.1, can get past that. Otherwise "
+      "make the proxy a second Tor that does not include the file, and say so with --separate-proxy");
 }
 
 // Only for exits: without a limit on its other hops, Tor would carry its own onion services over any relay.
@@ -98,8 +95,9 @@ std::unique_ptr<TorGate> add_gate(FetchOptions& options) {
   auto gate = std::make_unique<TorGate>(*proxy);
   options.list.has_gate = true;
   options.session.new_transport = [http = options.http, &gate = *gate](std::stop_token stop) {
+    // Always over IPv4, so that a Tor which the gate could not reach fails at once, and not at the first refusal.
     return make_http_transport(Seconds{http.timeout_s}, http.proxy, std::move(stop),
-                               gate.is_open() ? TorGate::kOwnAddress : "");
+                               gate.is_open() ? TorGate::kOwnAddress : "127.0.0.1");
   };
   return gate;
 }

@@ -1,6 +1,7 @@
 #include "cli/kept_list.h"
 
 #include <sys/stat.h>
+#include <syslog.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -18,7 +19,10 @@ constexpr Milliseconds kBetweenLooksAtList{250};
 constexpr Seconds kBetweenTriesToList{10};
 constexpr Milliseconds kBetweenLooksAtSignals{5};
 constexpr Seconds kBetweenLooksAtExpiry{1};
-constexpr std::chrono::hours kLongestRepeating{1};
+constexpr Seconds kLongestRepeating = std::chrono::hours{1};
+constexpr const char* kKeeperWasEnded =
+    "the process that would withdraw the list at its expiry was ended. A systemd timer's service needs "
+    "KillMode=process";
 
 // Changes when a plain file is written, replaced or removed.
 KeptList::Stamp stamp_of_file(const std::filesystem::path& path) {
@@ -48,6 +52,12 @@ RelayList in_place_of(const std::string& list, std::string edited, RelayList ref
 
 }  // namespace
 
+KeptList::KeptList(const ListOptions& options, std::filesystem::path path, std::string hook)
+    : options_(options), path_(std::move(path)), hook_(std::move(hook)) {
+  std::error_code absent;
+  is_restriction_ = options_.is_bare() || (hook_.exists() && std::filesystem::exists(path_, absent));
+}
+
 void KeptList::keep(const RelayList& listing) {
   if (listing.text == written_) return;
   try {
@@ -69,7 +79,12 @@ void KeptList::refuse(const char* cause) {
   } catch (const Error& failure) {
     if (std::string_view(failure.what()) != cause) tell("{}", failure.what());
   }
-  finish();
+  if (finish() || !is_restriction_ || written_as_.first == 0) return;
+  // Whoever reads the file may still have an earlier list, whose keeper has been relieved.
+  if (fork() != 0) return;
+  const EndingSignals ending;
+  detach();
+  exit_after_hook(ending, kLongestRepeating);
 }
 
 void KeptList::refuse_in_place(const RelayList& refusal) {
@@ -146,26 +161,21 @@ int KeptList::await_hook(const EndingSignals& ending) {
   return signal;
 }
 
-// A signal leaves the list, since systemd sends one to all that is left when a timer's command has ended.
-void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending) {
+void KeptList::withdraw_at(WallTime expiry, const EndingSignals& ending) {
   if (written_as_.first == 0) return;
   if (version() != written_as_) {
     const UpdateLock lock(path_, {}, kListLockSuffix);
     if (!claim_file()) return;
     written_ = read_file(path_);
   }
-  if (daemon(/*nochdir=*/1, /*noclose=*/0) != 0) {
-    throw Error("cannot start the process that withdraws the list: {}", std::generic_category().message(errno));
-  }
-  // The caller's locks and pipes.
-  const int claimed = std::max(claim_.value().descriptor(), STDERR_FILENO);
-  for (int each = STDERR_FILENO + 1; each < claimed; ++each) close(each);
-  closefrom(claimed + 1);
-  ending.reset();
-  const RelayList refusal = options_.refusal(fmt::format("the list expired at {}", utc_text(expiry)));
+  detach();
   const std::string list = written_;
-  for (; written_ == list && still_holds_list(); std::this_thread::sleep_for(kBetweenLooksAtExpiry)) {
-    if (SystemClock().now().wall <= expiry) continue;
+  int signal = 0;
+  const auto pause = [&] { signal = std::max(signal, ending.await(kBetweenLooksAtExpiry)); };
+  for (; written_ == list && still_holds_list(); pause()) {
+    if (signal == 0 && SystemClock().now().wall <= expiry) continue;
+    const RelayList refusal =
+        options_.refusal(signal == 0 ? fmt::format("the list expired at {}", utc_text(expiry)) : kKeeperWasEnded);
     if (list == refusal.text) break;  // The hook has made it so.
     try {
       const UpdateLock lock(path_, {}, kListLockSuffix);
@@ -173,14 +183,30 @@ void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending
     } catch (const Error&) {
       if (version() == written_as_) refuse_in_place(refusal);
     }
+    if (written_ != list) syslog(LOG_WARNING, "%s allows no relay: %s", path_.c_str(), refusal.refusal.c_str());
+    if (signal != 0 && version() == written_as_) break;
   }
   if (written_ == list && claim_ && !claim_->is_relieved() && holds_refusal()) {
     announce(options_.refusal("another run has withdrawn the list"));
   }
-  // Nobody sees this hook fail, so it is repeated as under --follow.
-  for (Seconds left = kLongestRepeating; left > Seconds{} && !finish() && (version() == written_as_ || holds_refusal());
-       left -= kBetweenLooksAtExpiry) {
-    std::this_thread::sleep_for(kBetweenLooksAtExpiry);
+  exit_after_hook(ending, signal == 0 ? kLongestRepeating : Seconds{});
+}
+
+// Exits with status 0, and returns in a process that holds none of the caller's locks and pipes.
+void KeptList::detach() const {
+  if (daemon(/*nochdir=*/1, /*noclose=*/0) != 0) {
+    throw Error("cannot start the process that withdraws the list: {}", std::generic_category().message(errno));
+  }
+  const int claimed = std::max(claim_.value().descriptor(), STDERR_FILENO);
+  for (int each = STDERR_FILENO + 1; each < claimed; ++each) close(each);
+  closefrom(claimed + 1);
+}
+
+// Nobody sees this hook fail, so it is repeated as under --follow, until a later run takes over.
+void KeptList::exit_after_hook(const EndingSignals& ending, Seconds patience) {
+  const auto is_needed = [&] { return !claim_.value().is_relieved() && (version() == written_as_ || holds_refusal()); };
+  while (!finish() && patience > Seconds{} && is_needed() && ending.await(kBetweenLooksAtExpiry) == 0) {
+    patience -= kBetweenLooksAtExpiry;
   }
   std::_Exit(EXIT_SUCCESS);  // The threads that `exit` would wait for were not forked.
 }

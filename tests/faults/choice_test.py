@@ -355,6 +355,27 @@ class ChoiceTest(MirrorsTest):
         self.set_clock(DAY_S)
         self.await_call(" 0 the list expired")
 
+    def test_a_hook_that_fails_through_a_later_run_is_repeated_for_its_refusal(self):
+        broken = self.folder / "broken"
+        command = ["--format", "torrc", "--out", self.out, "--hook", f"test ! -e {broken} && {self.hook[1]}"]
+        self.assertEqual(self.fetch(*command).returncode, 0)
+        broken.touch()
+        for _ in range(2):
+            self.assertEqual(self.fetch(*command).returncode, 1)
+        broken.unlink()
+        need(lambda: not running_fetches(), "the end of what fetch left running")
+        self.assertEqual(self.calls.read_text().count(" 0 --hook failed"), 1)
+
+    def test_a_list_is_withdrawn_when_a_shutdown_ends_its_keeper(self):
+        for kind, ending in (("torrc", signal.SIGTERM), ("ids", signal.SIGHUP)):
+            self.fetch("--format", kind, "--out", self.out, *self.hook)
+            self.assertNotIn("F" * 40, self.out.read_text())
+            (keeper,) = running_fetches()
+            os.kill(keeper, ending)
+            need(lambda: not running_fetches(), "its end")
+            self.assertIn("F" * 40, self.out.read_text())
+            self.await_call(" 0 the process that would withdraw the list at its expiry was ended")
+
     @known_bug("a-list-outlives-its-keeper")
     def test_a_list_is_withdrawn_though_no_process_is_left_to_do_it(self):
         self.fetch("--format", "torrc", "--out", self.out)
