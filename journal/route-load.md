@@ -30,3 +30,6 @@ The groups of those 30,000 relays had 56,154 rows. `history groups` joined their
 
 All eight tests of `faults.fleet` ran at once on one core, four times, and one of those 32 runs failed. Its nodes were short of CPU and reported no times, so two epochs were incomplete.
 `watch` then rightly said that it had no fresh verdict, which the test does not expect. The test reserves eight cores, and was left as it is.
+
+With three busy loops on that core too, the same test failed in every round, for the same cause, and the other seven never did. A session for each node, by which the scheduler shares time, only delayed the failure.
+The package's real-time priority could not be tried: the machine would not raise that limit, and a user namespace gives no privilege for it. So this is [the open bug of busy machines](bugs/busy-machines-report-nothing.md).

@@ -129,7 +129,7 @@ class Doctor {
     const std::uintmax_t free_bytes = std::filesystem::space(config_.data).available;
     if (free_bytes < kFullBytes) throw Error("its disk is full");
     if (free_bytes < kLeastFreeBytes) throw Doubt("only {} MB are free on its disk", free_bytes / 1'000'000);
-    if (!config_.relays.empty() && may_be_a_copy(config_.data)) {
+    if (!config_.relays.empty() && (has_note_of_doubt(config_.data) || may_be_a_copy(config_.data))) {
       throw Doubt("it may be a copy or a restored backup. {}", kWhatADoubtCosts);
     }
     return fmt::format("intact, and at epoch {}", epoch.value);

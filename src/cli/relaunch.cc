@@ -52,7 +52,7 @@ class OldStore final : public Archive {
 
 bool has_lost_commits(const std::string& folder, std::uint8_t format) try {
   check_commits(folder, format);
-  return has_note_of_doubt(folder);
+  return has_note_of_doubt(folder) || (format == kFormatVersion && was_rolled_back(folder));
 } catch (const Damaged&) {
   return true;
 }

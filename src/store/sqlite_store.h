@@ -64,7 +64,7 @@ void check_store(const std::filesystem::path& folder, LostWrites lost_writes = L
 // Whether open_store would throw Copied. Safe beside a running node.
 bool may_be_a_copy(const std::filesystem::path& folder);
 
-// Whether the stamp proves that, as when a backup was written over the folder. Only for whoever has the store open.
+// Whether the stamp proves that, as when a backup was written over the folder. Not beside a running node.
 bool was_rolled_back(const std::filesystem::path& folder);
 
 // A note that the store may lack votes. It outlasts a start that fails or is killed before it has committed that doubt,

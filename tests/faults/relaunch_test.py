@@ -123,6 +123,24 @@ class RelaunchTest(NetworkTest):
         done = self.relaunch([copy])
         promise(done.returncode == 1 and "is still running" in done.stderr, done.stderr)
 
+    def test_a_folder_that_shows_that_it_was_restored_speaks_for_no_seat(self):
+        overwritten, recovering, *_ = nodes = self.launch(4, epoch_seconds=3)
+        overwritten.stop()
+        run("cp", "-a", overwritten.data, self.folder / "backup")
+        overwritten.start()
+        epoch = recovering.epoch()
+        need(lambda: overwritten.epoch() > epoch + 1, "votes that the backup lacks")
+        for node in nodes:
+            node.stop()
+        run("cp", "-a", "-T", self.folder / "backup", overwritten.data)
+        keys = (recovering.folder / "keys").rename(self.folder / "keys")
+        self.assertEqual(recovering.tool("node", "--recover").returncode, 1)
+        keys.rename(recovering.folder / "keys")
+        promise("restored backup" in recovering.tool("doctor").stdout, "the failed recovery is forgotten")
+        for node in (overwritten, recovering):
+            done = self.relaunch([node.data])
+            promise("speaks for no seat" in done.stderr, done.stderr)
+
     def test_a_node_with_many_addresses_is_seen_to_run_for_all_its_keys(self):
         node = self.machine(120, [f"10.0.{{k}}.{host}" for host in range(1, 121)])
         self.make_genesis("--seats", 120, epoch_seconds=600, first_close_in=600)
