@@ -227,6 +227,16 @@ TEST(Alarms, InALargeNetworkARackOfJoinsRaisesOneOnlyIfItTakesOverItsCountry) {
   EXPECT_EQ(alarms_when_joining(kReykjavik), 1);
 }
 
+TEST(Alarms, ACountryThatIsDoubtedFromTheLaunchOnRaisesOne) {
+  Roll roll;
+  while (roll.size() < 50) {
+    roll.push_back({fmt::format("{:02}", roll.size()), {kReykjavik, Status::kUnverified, Reason::kContested}});
+  }
+  for (std::size_t epochs = 1; epochs <= kAlarmEpochs; ++epochs) {
+    EXPECT_EQ(revised_alarms(std::vector<const Roll*>(epochs, &roll), {}).size(), epochs == 2 ? 1 : 0) << epochs;
+  }
+}
+
 // journal/history.md has the same case on real nodes.
 TEST(PlayedAlarms, NinetyMoversWhoClaimIcelandAreOneAlarmInTheEpochOfTheirMove) {
   const std::vector<std::string> settings{"aim=flood", "countries=IS", "calm=4", "start=movers"};
