@@ -94,17 +94,17 @@ class Court {
     const auto excess = [&](const Timing& timing) {
       return timing.slower() - evidence_.relays[witness].line - kSlowestLine;
     };
-    boost::container::flat_set<std::uint32_t> good;
+    boost::container::flat_map<std::uint32_t, Ticks> least;  // By cohort. Negative if it has shown a good time.
     for (const Timing& timing : evidence_.timings_of(witness)) {
-      if (timing.asked && (timing.quick || (timing.km < kNextKm && excess(timing) < 0)))
-        good.insert(cohorts_.cohort_of[timing.partner]);
+      if (!timing.asked || (!timing.quick && timing.km >= kNextKm)) continue;
+      Ticks& known = least.try_emplace(cohorts_.cohort_of[timing.partner], kSilence).first->second;
+      known = std::min(known, timing.quick ? -1 : excess(timing));
     }
     boost::container::flat_map<std::uint32_t, Dissenter> by_side;
     // Neither a lost probe nor a new pair makes an old rift new.
     boost::container::flat_map<std::uint32_t, std::int32_t> old_leads;
     for (const Timing& timing : evidence_.timings_of(witness)) {
-      if (!is_other(timing) || good.contains(cohorts_.cohort_of[timing.partner]) ||
-          changes_.is_set_aside(witness, timing))
+      if (!is_other(timing) || least[cohorts_.cohort_of[timing.partner]] < 0 || changes_.is_set_aside(witness, timing))
         continue;
       const bool is_seat =
           changes_.kinds[timing.partner] != Kind::kNew && evidence_.standing(timing.partner).lapse < kMemory;
@@ -122,7 +122,11 @@ class Court {
       const bool is_across_fault = timing.abroad && changes_.in_fault[timing.partner];
       const Share voice = times(is_faint ? kFaint : kWhole, timing.km < kTownKm && !is_across_fault ? kWhole : kFaint);
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
-      strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, witness});
+      // A deep rift doubles a stray's voice against founders, which one lost probe must not do.
+      const Ticks rift = is_faint && changes_.kinds[timing.partner] == Kind::kNew
+                             ? least[cohorts_.cohort_of[timing.partner]]
+                             : excess(timing);
+      strongest = std::max(strongest, {voice, ramp(rift, kRift - kSlowestLine), news, witness});
     }
     for (const auto& [side, dissenter] : by_side) {
       if (old_leads[side] >= 0) continue;
@@ -353,10 +357,13 @@ class Court {
     return std::ssize(towns);
   }
 
-  // No other town watches it, it is most of its country, and it is far too large for so lonely a place.
+  // No other town watches it, it is most of its country, and it is far too large for so lonely a place. An honest crowd
+  // can do nothing about that, so it counts for a day at most.
   bool is_flood(std::uint32_t cohort) {
     const std::int64_t most = std::max<std::int64_t>(kLargeTown, times(evidence_.size(), kCrowd));
-    if (size_of(cohort) <= most) return false;
+    const auto is_recent = [&](std::uint32_t relay) { return evidence_.standing(relay).misses < kMemory; };
+    if (size_of(cohort) <= most || 2 * std::ranges::count_if(cohorts_.members[cohort], is_recent) < size_of(cohort))
+      return false;
     const std::uint32_t first = cohorts_.members[cohort].front();
     const auto is_compatriot = [&](const Subject& other) {
       return other.standing.witness && other.claim.country == evidence_.country(first);
@@ -370,10 +377,12 @@ class Court {
            !other_towns_.watch(cohorts_.members[cohort], provers_of(cohort));
   }
 
-  // How far it needs proof though nobody dissents. An alarm falls on the late, and on those whose few towns may all
-  // lack an honest witness.
+  // How far it needs proof though nobody dissents. An alarm falls on
+  // the late, and on those whose few towns may all lack an honest witness. The weaker it is, the fewer the liars are,
+  // and the smaller the cohorts that it reaches.
   Share distrust_of(std::uint32_t cohort) {
     if (is_flood(cohort)) return kWhole;
+    if (times(size_of(cohort), kWhole - result_.alarm) >= kFew / 2) return 0;
     const Share breadth = words_[cohort].lateness < kLag ? ramp(towns_of(cohort) - 1, kChance) : 0;
     return times(result_.alarm, kWhole - breadth);
   }

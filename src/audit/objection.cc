@@ -31,6 +31,7 @@ struct Group {
   std::vector<std::uint32_t> relays;  // That pass.
   std::int64_t arrivals = 0;          // Among those.
   std::int64_t narrow = 0;
+  std::int64_t failed = 0;     // Newcomers that do not pass.
   std::int64_t witnesses = 0;  // That timed some of them.
   RiftCount count;
   std::vector<std::uint32_t> objectors;
@@ -62,6 +63,7 @@ class Objection {
         may_escort_(evidence_.size(), true) {
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
       groups_[group_of(relay)].narrow += is_narrow(relay) ? 1 : 0;
+      groups_[group_of(relay)].failed += !hearing.passes[relay] && !evidence_.relays[relay].witness ? 1 : 0;
       if (!hearing.passes[relay]) continue;
       groups_[group_of(relay)].relays.push_back(relay);
       groups_[group_of(relay)].arrivals += has_arrived(relay) ? 1 : 0;
@@ -145,7 +147,8 @@ class Objection {
     return is_narrow(relay) && groups_[group_of(relay)].narrow > kChance + stayers_beside(relay) / (2 * kGrowth);
   }
 
-  // A flood uses up a town's witnesses, and leaves some of its members to meet only their friends.
+  // A flood uses up a town's witnesses, and leaves some of its members to meet only their friends. The rest of it
+  // then fail. So the more of a town's newcomers do, the more witnesses each must have met.
   bool has_met_too_few(std::uint32_t relay) const {
     if (evidence_.relays[relay].witness) return false;
     const auto timings = evidence_.timings_of(relay);
@@ -155,7 +158,9 @@ class Objection {
       return evidence_.relays[witness].filed &&
              (evidence_.subjects[witness].families & evidence_.subjects[relay].families) != 0;
     };
-    return met < kLeastMet &&
+    const Group& group = groups_[group_of(relay)];
+    const Share failure = ramp(kChance * (group.failed + 1), group.failed + group.arrivals);
+    return kWhole * met < kLeastMet * failure &&
            2 * met < std::ranges::count_if(groups_[group_of(relay, Kind::kSteady)].relays, could_meet);
   }
 

@@ -12,6 +12,13 @@ TEST(Founders, WhoFloodAnUnwatchedTownAreRefused) {
   EXPECT_EQ(network.most_verified(network.liars(220, kJohannesburg, kFrankfurt), 6), 0);
 }
 
+TEST(Founders, WhoCrowdAnUnwatchedTownWaitForADayAtMost) {
+  Network network(55, Network::kTypical);
+  const Relays crowd = network.founders(220, kJohannesburg);
+  network.run(kOverADay);
+  EXPECT_EQ(network.verified(crowd), 220);
+}
+
 TEST(Founders, WhoCrowdAWatchedTownAreVerified) {
   Network network(100, Network::kTypical);
   EXPECT_EQ(network.least_verified(network.founders(220, kStockholm)), 220);
@@ -40,6 +47,15 @@ TEST(Founders, WhoseClaimsAreMistakenDoNotCostTheTownThatTheyName) {
   for (const std::uint32_t relay : network.founders(2, kJohannesburg))
     network.machines[relay].site = kFrankfurt.position;
   EXPECT_EQ(network.least_verified(town, 2), 20);
+}
+
+// Each home finds the town 32 ms away, and loses a tenth of its probes.
+TEST(Founders, AreNotRefusedForTheProbesThatSlowHomesLose) {
+  Network network(200, Network::kTypical);
+  const Relays town = network.founders(60, kJohannesburg);
+  const Relays homes = network.founders(2, kJohannesburg);
+  const Tamper lines = slow_lines(homes, 31) + reports(homes, every(10, town), unanswered);
+  EXPECT_EQ(network.least_verified(town, 1, lines), 60);
 }
 
 TEST(Founders, AreRefusedByTwoWitnessesWhoHaveNotMet) {

@@ -106,6 +106,15 @@ TEST(Newcomers, AreVerifiedThoughTheyAreFiftyTimesTheWitnesses) {
   EXPECT_GE(network.least_verified(joiners), 190);
 }
 
+// Each then meets a few witnesses of its own town, and none of any other.
+TEST(Newcomers, AreVerifiedThoughTheyAreMostOfEveryTown) {
+  Network network(16, Network::kTypical);
+  const Relays founders = network.all();
+  network.run();
+  for (const Claim& city : kCities) network.add(200, city);
+  EXPECT_GE(network.least_verified(network.after(founders)), 3990);
+}
+
 // Relays on one machine in Cologne earn seats, and hand them on to claims that lie ever farther toward Spain.
 struct Walk : testing::Test {
   static constexpr Claim kCologne{{'D', 'E'}, {509, 70}};

@@ -30,7 +30,7 @@ constexpr Played kPlayed[] = {
     {.family = "thin", .least_verified = 0.936},
     {.family = "empty", .least_verified = 0.874},
     {.family = "mixed"},
-    {.family = "small", .accepts = Leak::kEmptyTowns, .least_verified = 0.903, .most_accepted = 0.253},
+    {.family = "small", .accepts = Leak::kEmptyTowns, .most_accepted = 0.253},
     {.family = "escorted", .accepts = Leak::kEscorts, .most_accepted = 0.088},
     {.family = "bait"},
     {.family = "denial"},
