@@ -223,6 +223,16 @@ void keep_watching(const WatchOptions& options, WatchFolder& folder, watch::Watc
   run.finish([] { return true; });
 }
 
+// The saved state has a later committee, so a checkpoint that has been lost need not end the watch in silence.
+void pass_over_lost_checkpoint(client::SessionOptions& session) try {
+  const bool can_be_read_twice = !session.checkpoint.empty() && !std::filesystem::is_other(session.checkpoint);
+  if (can_be_read_twice) client::read_client_file(session.checkpoint);
+} catch (const std::runtime_error& cause) {
+  if (!std::filesystem::exists(session.state)) throw;
+  tell("going on from its saved state: {}", cause.what());
+  session.checkpoint.clear();
+}
+
 void run_watch(WatchOptions options) {
   watch::Watched relays = watch::read_watched(options.relays, options.fleet);
   if (relays.empty() && !options.test) throw Error("name the relays to watch, or give --fleet");
@@ -234,6 +244,7 @@ void run_watch(WatchOptions options) {
   folder.lock();
   connect_session(options.session, options.http);
   options.session.state = folder / "client.state";
+  pass_over_lost_checkpoint(options.session);
   options.session.must_save = false;
   options.session.refreshes_early = true;
   if (!options.once) return keep_watching(options, folder, std::move(relays));

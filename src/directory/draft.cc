@@ -13,7 +13,8 @@ namespace {
 constexpr std::chrono::hours kOldestSource{27};  // Tor uses a consensus for its three hours, and a day more.
 constexpr std::chrono::hours kMostAhead{1};
 // An Onionoo document that was filtered, as by country, looks whole. Tor loses far fewer than this in an hour.
-constexpr std::size_t kMostLostPercent = 10;
+constexpr std::size_t kMostLostPercentAnHour = 10;
+constexpr int kMostHoursOfLoss = 3;  // So that no operator can stop all editions by stopping its routers.
 
 std::string usual_id(const std::string& id) { return tor_fingerprint(id).value_or(id); }
 
@@ -79,7 +80,9 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
   }
 
   const std::size_t lost = settle_removals(draft, basis).size();
-  if (lost > 1 && 100 * lost > kMostLostPercent * basis.last.size()) {
+  const auto passed = source.valid_after - basis.last_source_time.value_or(source.valid_after);
+  const std::size_t hours = std::clamp<std::int64_t>(passed / std::chrono::hours{1}, 1, kMostHoursOfLoss);
+  if (lost > 1 && 100 * lost > hours * kMostLostPercentAnHour * basis.last.size()) {
     draft.doubts.push_back(fmt::format("{} of the last edition's {} relays are gone, so this may be only a part of Tor",
                                        lost, basis.last.size()));
   }

@@ -64,6 +64,21 @@ TEST(DraftFromTor, FollowsTorsAddressesInTheFamiliesThatWereAskedFor) {
   EXPECT_THAT(draft.skipped, ElementsAre(HasSubstr("\"D\"")));
 }
 
+TEST(DraftFromTor, ColludersWhoStopTheirRoutersHoldUpOneEditionAndAFilteredListAll) {
+  const auto is_doubted = [](int lost, int hours) {
+    DraftBasis basis{.last_source_time = WallTime{}};
+    TorConsensus source{.valid_after = WallTime{std::chrono::hours{hours}}};
+    for (int relay = 0; relay < 100; ++relay) {
+      basis.last[std::to_string(relay)] = {{{}, parse_addresses("192.0.2.9")}};
+      if (relay >= lost) source.routers.push_back({"", std::to_string(relay), parse_addresses("192.0.2.9")});
+    }
+    return !draft_from_tor(source, {}, basis, source.valid_after).doubts.empty();
+  };
+  EXPECT_TRUE(is_doubted(15, 1));
+  EXPECT_FALSE(is_doubted(15, 2));
+  EXPECT_TRUE(is_doubted(31, 100));
+}
+
 TEST(DraftFromCsv, KeepsEveryRelayOfARowWithACellTooManyOrWithStrayQuotes) {
   const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}).relays};
   for (const std::string& text :

@@ -57,6 +57,13 @@ class WatchTest(NetworkTest):
                     self.assertEqual(self.events("--state", state), ["forgot"] * (name == "watch.json") + ["lost"])
                     self.assertEqual(self.events("--state", state), [])
 
+    def test_it_goes_on_from_its_state_if_its_checkpoint_is_gone_at_a_restart(self):
+        self.launch(5, epoch_seconds=4)
+        self.await_finding("verified")
+        self.assertEqual(self.events(), [])
+        self.genesis.unlink()
+        self.assertEqual(self.events("nobody"), ["lost"])
+
     def test_a_loss_is_told_from_a_full_disk_and_keeps_its_id(self):
         *_, victim = [self.machine(relays=2) for _ in range(5)]
         self.launch(0, epoch_seconds=4)
