@@ -33,3 +33,4 @@ All eight tests of `faults.fleet` ran at once on one core, four times, and one o
 
 With three busy loops on that core too, the same test failed in every round, for the same cause, and the other seven never did. A session for each node, by which the scheduler shares time, only delayed the failure.
 The package's real-time priority could not be tried: the machine would not raise that limit, and a user namespace gives no privilege for it. So this is [the open bug of busy machines](bugs/busy-machines-report-nothing.md).
+On two busy cores it also failed once in another way: one machine's 20 relays were unverified for one epoch, with no warning of starvation, and `watch` rightly told of it. Late answers are the likely cause, but the times were not kept.
