@@ -58,7 +58,8 @@ std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message)
     if (attempt->tagged && outline->tags.empty()) return std::nullopt;  // The late answer to an earlier attempt.
     on_outline(*attempt, *outline);
   } else if (parts != nullptr && attempt->outline && parts->block == hash_ && !takes_pieces(peers_.all().at(link))) {
-    on_parts(*attempt, *parts);
+    if (!on_parts(*attempt, *parts))
+      return std::nullopt;  // Or empty pages would keep it asking, and put off the hedge.
     const std::size_t relays = std::min<std::size_t>(attempt->outline->header.relays, kMostRelays);
     require(attempt->received_bytes <= largest_block_bytes(peers_.overlay().context().genesis(), relays),
             "the block is too large");
@@ -91,15 +92,18 @@ void BlockFetch::on_outline(Attempt& attempt, const Outline& outline) {
   attempt.received_bytes = 0;
 }
 
-void BlockFetch::on_parts(Attempt& attempt, const Parts& parts) {
+bool BlockFetch::on_parts(Attempt& attempt, const Parts& parts) {
+  bool is_any_new = false;
   for (const Section section : kSections) {
     for (const Part& part : parts.page[section]) {
       if (!attempt.missing[section].has(part.slot)) continue;
       attempt.received_bytes += part.bytes.size();
       attempt.missing[section].remove(part.slot);
       attempt.fetched[section].emplace(part.slot, part);
+      is_any_new = true;
     }
   }
+  return is_any_new;
 }
 
 std::optional<Block> BlockFetch::on_piece_tags(LinkId link, const PieceTags& tags) {

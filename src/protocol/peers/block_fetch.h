@@ -52,7 +52,7 @@ class BlockFetch {
   bool waits_for_holders(std::size_t holders);
   void ask_for_outline(Attempt& attempt);
   void on_outline(Attempt& attempt, const Outline& outline);
-  void on_parts(Attempt& attempt, const Parts& parts);
+  bool on_parts(Attempt& attempt, const Parts& parts);      // Returns whether any was missing.
   std::optional<Block> ask_for_the_rest(Attempt& attempt);  // The block, if nothing is missing.
   std::optional<Block> assemble(const Attempt& attempt) const;
   std::optional<Block> on_piece_tags(LinkId link, const PieceTags& tags);

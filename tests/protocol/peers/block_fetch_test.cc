@@ -316,6 +316,19 @@ TEST_F(BlockFetchTest, AllMembersTogetherAskAHolderForEachPieceOnce) {
   EXPECT_EQ(requests(lacking, 10), 100 * 256);
 }
 
+TEST_F(BlockFetchTest, DoesNotAskAgainAtOnceAfterAPageWithNoNewPart) {
+  int empty_pages = 0;
+  const auto withholding = [&, honest = serving_without_pieces()](const Message& request) -> std::optional<Message> {
+    if (!std::holds_alternative<GetParts>(request)) return honest(request);
+    ++empty_pages;
+    return Parts{block.header.hash()};
+  };
+  add_peer(withholding, Milliseconds{10}, false);
+  add_peer(serving_without_pieces(), Milliseconds{100}, false);
+  fetch_block();
+  EXPECT_EQ(empty_pages, 1);
+}
+
 TEST_F(BlockFetchTest, GetsASpoiledBlockFromAPeerOfTheLastRelease) {
   hold_block(7);
   add_peer(serving_without_pieces(), Milliseconds{100}, false);
