@@ -13,7 +13,14 @@ Status: open
   That lets it follow the log, but not call a verdict `latest` on its sample's word, and the lots are drawn anew in each epoch. The flood's own relays can also be its eight neighbours, and tell it nothing.
 - **The limit.** A flood's node and an honest one that hosts no relay can send the same bytes. Swap their addresses, and the listener sees the same. So no rule keeps the honest one more often than the flood's, and P + 1 of them share the room.
 - **Not built.** A pass that a listed relay signs for a node without relays, which would tell the two apart. It needs a new message and a way to issue passes.
-- **Not built.** Giving all of the room by lot. Against a slow flood from thousands of providers an unlucky node would then get no link, where today it gets short ones. For handshakes it would shut out unlucky relays too.
+- **Tried, and not kept.** All of the room by lot, and lots that work can improve, with [this patch](../overlay/guests-by-lot-or-work.patch). The work is only modelled. This many of 64 nodes kept the honest one beside 800 providers:
+
+  | Its work, against that of each of the flood's sources | 1 | 4 | 16 | 64 |
+  |---|---|---|---|---|
+  | A quarter of the room by lot, as built | 2 | 12 | 45 | 64 |
+  | All of it | 8 | 38 | 64 | 64 |
+
+  Lots alone cannot pass the fair share of ten, and they let a flood break links that were there before it. Work would help, since a flood must pay at every node. But it needs a new message, and a node without relays would have to outspend each of the flood's machines.
 - **Tried, and not kept.** Turning away the provider that had dialled most often, in place of the one with most guests. In a unit trial of 4,000 dials, an honest node that redialled after every 20 was linked 100% of the time against 200 providers, for 89%.
   Against 1,000 or 4,000 it was 0%, for 88%: its own redials made it the worst. That variant never forgot a dial, and one that does was not built.
 - **Tests.** `FloodTest`, of which three fail without the lot and one shows the limit, the `AKeylessCrowd` tests of `PeersTest`, and `Links.AFloodFromManySourcesLeavesRoomForAnother`.
