@@ -124,6 +124,8 @@ export interface Explanation extends VerdictId {
 const LONGEST_RATION_MS = 15_000;
 const RETRY_MS = 1000;
 const PATIENCE_MS = 5000;
+const JUDGING_PATIENCE_MS = 60_000; // A large network takes seconds to judge, and the node's own work goes first.
+const NEEDS_JUDGING = /^v1\/epochs\/[^/]+\/(explanation|groups|preview)/;
 const BAD_REQUEST = 400;
 const NOT_FOUND = 404;
 const TOO_MANY_REQUESTS = 429;
@@ -145,7 +147,7 @@ export class BadLink extends Error {
 }
 
 /** It gives up on silence, and not on length, so a slow line gets its answer and a dead one is soon tried again. */
-async function exchange(path: string, patienceMs: number): Promise<[Response, string]> {
+async function exchange(path: string, patienceMs: number, onAnswer?: () => void): Promise<[Response, string]> {
   const control = new AbortController();
   let timer = 0;
   const bePatient = (): void => {
@@ -155,6 +157,7 @@ async function exchange(path: string, patienceMs: number): Promise<[Response, st
   try {
     bePatient();
     const response = await fetch(path, { signal: control.signal, cache: "no-cache" });
+    onAnswer?.();
     const watch = new TransformStream<Uint8Array, Uint8Array>({
       transform(chunk, onward) {
         bePatient();
@@ -169,6 +172,19 @@ async function exchange(path: string, patienceMs: number): Promise<[Response, st
   }
 }
 
+/** A lost request looks like a slow one. To withdraw it would cancel the node's work, so a second goes beside it. */
+async function hedged(path: string, patienceMs: number): Promise<[Response, string]> {
+  let timer = 0;
+  const silence = new Promise((resume) => {
+    if (patienceMs > PATIENCE_MS) timer = window.setTimeout(resume, PATIENCE_MS);
+  });
+  const callOff = (): void => {
+    clearTimeout(timer);
+  };
+  const first = exchange(path, patienceMs, callOff).finally(callOff);
+  return Promise.race([first, silence.then(() => exchange(path, patienceMs))]);
+}
+
 function parsed(text: string): { error?: { field?: string; cause?: string } } | null {
   try {
     return JSON.parse(text) as object | null;
@@ -178,13 +194,11 @@ function parsed(text: string): { error?: { field?: string; cause?: string } } | 
 }
 
 /** Waits out a node that is rationing its work. Whatever it throws has a sentence for the reader, less the full stop. */
-export async function get<Answer>(
-  path: string,
-  { patienceMs = PATIENCE_MS, isWanted = (): boolean => true } = {},
-): Promise<Answer> {
+export async function get<Answer>(path: string, { isWanted = (): boolean => true } = {}): Promise<Answer> {
+  const patienceMs = NEEDS_JUDGING.test(path) ? JUDGING_PATIENCE_MS : PATIENCE_MS;
   const giveUpAt = Date.now() + Math.max(LONGEST_RATION_MS, patienceMs);
   for (;;) {
-    const [{ ok, status }, text] = await exchange(path, patienceMs);
+    const [{ ok, status }, text] = await hedged(path, patienceMs);
     const answer = parsed(text);
     if (ok && answer !== null) return answer as Answer;
     if (status !== TOO_MANY_REQUESTS || Date.now() > giveUpAt) {

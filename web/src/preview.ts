@@ -7,8 +7,6 @@ import { coordinates, countryName, millis, whole } from "./format";
 import { amendAddress, currentQuery, relayLink } from "./links";
 import { Table } from "./table";
 
-const PATIENCE_MS = 60_000; // A large network takes seconds to judge, and the node's own work goes first.
-
 interface Witness {
   id: string;
   address: string;
@@ -173,7 +171,6 @@ export class Preview {
     );
     try {
       const answer = await get<Answer>(`v1/epochs/${this.verdict.epoch}/preview?${query.toString()}`, {
-        patienceMs: PATIENCE_MS,
         isWanted: () => turn === this.turn,
       });
       if (turn !== this.turn) return;

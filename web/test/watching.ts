@@ -93,6 +93,15 @@ async function words(page: Page): Promise<void> {
   assert.equal(await page.getByText("is not understood").count(), 0);
 }
 
+async function slowJudging(page: Page): Promise<void> {
+  await page.route("**/groups.json*", async (route) => {
+    await new Promise((resume) => setTimeout(resume, 6000));
+    await route.continue();
+  });
+  await page.goto(`${PAGE}#/?view=groups&epoch=0`);
+  await page.getByRole("heading", { name: "Epoch 0 has no verdict" }).waitFor();
+}
+
 export async function testWatching(): Promise<void> {
   await test("an open list of alarms follows the node, and never calls a lagging one quiet", () =>
     visit({}, openAlarms));
@@ -102,4 +111,5 @@ export async function testWatching(): Promise<void> {
   await test("Back returns to the same place in an alarm's list", () => visit({}, back));
   await test("a new epoch leaves the focus in a country's timeline", () => visit({}, focus));
   await test("each view says what it made of an odd question", () => visit({}, words));
+  await test("it waits while a large network is judged again", () => visit({}, slowJudging));
 }
