@@ -63,9 +63,11 @@ std::optional<Period::Bound> Period::bound_of(const Call& call, const char* name
     throw HttpError(HttpStatus::kBadRequest, name, "there is no epoch {}: write a date as in 2027-03-01", epoch.value);
   }
   try {
-    const bool ends_a_day = name == std::string_view("to") && !text.contains(':');
-    // Times are printed in whole seconds, and one that is given back must take in its own epoch.
-    const Milliseconds length = ends_a_day ? std::chrono::days{1} : Seconds{1};
+    // Times are printed in whole minutes or seconds, and one that is given back must take in its own epoch.
+    const std::size_t colon = text.find(':');
+    Milliseconds length = std::chrono::days{1};
+    if (colon != std::string::npos)
+      length = text.find(':', colon + 1) == colon + 3 ? Seconds{1} : std::chrono::minutes{1};
     return parse_utc(text) + (name == std::string_view("to") ? length - Milliseconds{1} : Milliseconds{});
   } catch (const Invalid& cause) {
     throw HttpError(HttpStatus::kBadRequest, name, "{}, or an epoch's number", cause.what());

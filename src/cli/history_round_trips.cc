@@ -11,6 +11,7 @@
 #include "history/indexing.h"
 #include "http/client/client.h"
 #include "http/json.h"
+#include "roster/committee.h"
 
 namespace driftway {
 namespace {
@@ -31,10 +32,13 @@ std::shared_ptr<const Network> network_served_by(const Url& node) {
 
 TimedEpoch timed_epoch_from(const Url& node, const std::string& epoch, const HistoryOptions& options) try {
   const auto network = options.genesis.empty() ? network_served_by(node) : read_genesis_file(options.genesis);
+  std::optional<TrustedCommittee> trusted;
   if (const auto& file = options.asked.checkpoint; !file.empty()) {
-    require(client::read_client_file(file).checkpoint().network == network->id, "it is not the checkpoint's network");
+    const client::Checkpoint checkpoint = client::read_client_file(file).checkpoint();
+    require(checkpoint.network == network->id, "it is not the checkpoint's network");
+    trusted = {checkpoint.term_start, committee_hash(checkpoint.committee)};
   }
-  EpochExport exported = checked_export({.node = node, .epoch = epoch}, network);
+  EpochExport exported = checked_export({.node = node, .epoch = epoch}, network, trusted);
   Context context(network, std::move(exported.state));
   history::Timings timings = history::timings_of(context, exported.record.body);
   return {exported.epoch, std::move(context.state.roster), std::move(timings)};

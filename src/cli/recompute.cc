@@ -212,10 +212,12 @@ void run_recompute(const LogOptions& options) {
   });
 }
 
-EpochExport checked_export(const LogOptions& options, const std::shared_ptr<const Network>& network) {
+EpochExport checked_export(const LogOptions& options, const std::shared_ptr<const Network>& network,
+                           const std::optional<TrustedCommittee>& trusted) {
   const Source source = open_source(options, network);
   EpochExport exported = export_epoch(network, *source.archive, source.epoch, show_progress);
-  recompute(network, exported);
+  const Outcome outcome = recompute(network, exported);
+  if (trusted) check_against_checkpoint(*network, *source.archive, *trusted, outcome.statement);
   return exported;
 }
 

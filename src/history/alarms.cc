@@ -165,7 +165,8 @@ void raise_where_most_stay_doubted(Raised& raised, std::span<const Roll* const> 
   };
   const std::vector<bool> doubted = doubted_throughout(rolls.first(std::min(rolls.size(), kAlarmEpochs - 1)));
   const auto now = countries_taken(*rolls.front(), doubted);
-  const auto before = countries_taken(*rolls[1], doubted_throughout(rolls.subspan(1)));
+  auto before = countries_taken(*rolls[1], doubted_throughout(rolls.subspan(1)));
+  if (rolls.size() == 2) before.clear();  // A log's first verdict raises nothing.
   raised.list(Sign::kDoubted, *rolls.front(), doubted,
               [&](const Area& area) { return now.contains(area) && !before.contains(area); });
 }

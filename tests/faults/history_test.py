@@ -6,6 +6,7 @@ import unittest
 from mirrors import MirrorsTest
 from network import need
 
+COMMITTEE_KEY = 70  # An offset within a checkpoint's first one.
 NOT_CAUGHT_UP = "this node has not yet caught up with its peers"
 
 
@@ -42,6 +43,16 @@ class HistoryTest(MirrorsTest):
         self.assertEqual(self.history(*behind, "--node", self.honest), (0, self.last))
         self.assertEqual(self.history(*behind), (1, self.last - 1))
         self.assertEqual(self.history(*behind, "--epoch", self.last - 1), (0, self.last - 1))
+
+    def test_round_trips_must_lead_to_the_checkpoints_committee(self):
+        checkpoint = self.checkpoint_of(self.last)
+        question = ["round-trips", "--checkpoint", checkpoint, "--epoch", self.last - 4]
+        self.assertEqual(self.history(*question), (0, self.last - 4))
+        of_another_log = bytearray(checkpoint.read_bytes())
+        of_another_log[COMMITTEE_KEY] ^= 1
+        checkpoint.write_bytes(of_another_log)
+        done = self.audit("history", *question)
+        self.assertEqual((done.stdout, "another committee" in done.stderr), ("", True))
 
     def test_an_explanation_comes_from_a_node_that_is_behind_only_as_a_last_resort(self):
         behind = ["explain", "relay-00000", "--json", "--node", self.refusing(NOT_CAUGHT_UP)]

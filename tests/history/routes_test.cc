@@ -90,6 +90,16 @@ TEST_F(HistoryRoutes, ADateIsItsWholeDayAndAPrintedTimeTakesInItsEpoch) {
   }
 }
 
+TEST_F(HistoryRoutes, ATimeWithoutSecondsIsItsWholeMinute) {
+  const MadeUpLog log(MadeUpLog::Letters{{"ada", "vvv"}});
+  std::optional<Verdict> late = log.verdict({2});
+  late->closed_at += Seconds{30};
+  index->add({}, [&] { return std::exchange(late, {}); });
+  serve(log.letters);
+  EXPECT_EQ(json("history/epochs.json?to=2027-03-01T02:00")["last_epoch"], 2);
+  EXPECT_EQ(json("history/epochs.json?to=2027-03-01T02:00:00")["last_epoch"], 1);
+}
+
 TEST_F(HistoryRoutes, EpochsThatWrongClocksHaveDatedHideNoOthers) {
   const MadeUpLog log(MadeUpLog::Letters{{"ada", "vvvivvvivv"}});
   index->add({}, [&, epoch = Epoch{}]() mutable -> std::optional<Verdict> {
