@@ -67,5 +67,5 @@ if(DRIFTWAY_TESTS)
 
   # These only compute, or have a fake clock, so a busy machine cannot fail them. All others are run on a quiet one.
   driftway_timeless(audit base beacon directory files fuzz/seeds geo history lab_arena lab_churn lab_sim lab_verloc lab_world
-                    layout log preview protocol roster rule2 vectors)
+                    layout log preview protocol roster rule2 rule3 vectors)
 endif()

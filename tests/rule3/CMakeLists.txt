@@ -1,0 +1,1 @@
+driftway_test(rule3 driftway_rule3)
