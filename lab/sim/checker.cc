@@ -151,19 +151,34 @@ void Checker::note_tickets(const Machine& machine, std::span<const Write> writes
   }
 }
 
-bool Checker::has_lost_ticket(const Machine& machine, const PublicKey& key) {
-  const Ticket named = named_tickets(reference_.open().context->state, {key}).at(key);
-  return named == kBlankTicket ? amnesia_[key].has_forgotten : !tickets_[machine.host].drawn.contains(named);
+bool Checker::has_lost_vote(const PublicKey& key, const std::deque<Machine>& everyone) {
+  const Context& context = *reference_.open().context;
+  const Ticket named = named_tickets(context.state, {key}).at(key);
+  const auto has_it = [&](const Machine& machine) {
+    return machine.hosts(key) && holds_ticket(machine, key, named, context.epoch());
+  };
+  const bool is_lost =
+      context.has_tickets() ? std::ranges::none_of(everyone, has_it) : is_in_quarantine(key, context.epoch());
+  if (is_lost) {
+    timeline_.note("seat {} has lost its vote, by a fault in epoch {}",
+                   std::ranges::find(context.keys, key) - context.keys.begin(),
+                   amnesia_[key].lost_in.value_or(Epoch{}).value);
+  }
+  return is_lost;
+}
+
+bool Checker::holds_ticket(const Machine& machine, const PublicKey& key, Ticket named, Epoch epoch) {
+  const TicketsOfAHost& tickets = tickets_[machine.host];
+  const std::optional<Epoch> lost_in = amnesia_[key].lost_in;
+  const bool was_in_quarantine =
+      lost_in && !reference_[*lost_in].context->has_tickets() && is_in_quarantine(key, epoch);
+  return named == kBlankTicket ? !tickets.has_lost_the_blank && !was_in_quarantine : tickets.drawn.contains(named);
 }
 
 // By the log and the faults, and not by what the node believes.
 void Checker::check_ticket_is_held(const Machine& machine, const PublicKey& key, Epoch epoch) {
   const Ticket named = named_tickets(reference_[epoch].context->state, {key}).at(key);
-  const TicketsOfAHost& tickets = tickets_[machine.host];
-  const std::optional<Epoch> lost_in = amnesia_[key].lost_in;
-  const bool was_in_quarantine =
-      lost_in && !reference_[*lost_in].context->has_tickets() && is_in_quarantine(key, epoch);
-  demand(named == kBlankTicket ? !tickets.has_lost_the_blank && !was_in_quarantine : tickets.drawn.contains(named),
+  demand(holds_ticket(machine, key, named, epoch),
          "Abstention: node {} signs in epoch {} under a ticket that its store did not draw, or has lost", machine.host,
          epoch.value);
   ++timeline_.counts["check: signatures under tickets"];

@@ -29,8 +29,9 @@ class Checker {
   void on_clone(const Machine& original, const Machine& clone);  // Both count against f, as after a rollback.
   void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
 
-  std::vector<Part> inbox(Host member, Epoch epoch) const;             // The reports that it held at its cutoff.
-  bool has_lost_ticket(const Machine& machine, const PublicKey& key);  // By a fault, and whatever the node believes.
+  std::vector<Part> inbox(Host member, Epoch epoch) const;  // The reports that it held at its cutoff.
+  // In the open epoch, by a fault, and whatever the nodes believe.
+  bool has_lost_vote(const PublicKey& key, const std::deque<Machine>& everyone);
 
  private:
   struct Signatures {
@@ -64,6 +65,7 @@ class Checker {
   };
 
   void note_tickets(const Machine& machine, std::span<const Write> writes);
+  bool holds_ticket(const Machine& machine, const PublicKey& key, Ticket named, Epoch epoch);
   void check_ticket_is_held(const Machine& machine, const PublicKey& key, Epoch epoch);
   void check_sent_nonce(const Machine& honest, const Items& items, const Part& part);
   bool is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const;

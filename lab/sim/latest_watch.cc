@@ -38,13 +38,16 @@ void LatestWatch::check(const Machine& machine, Epoch open) {
   const Time now = timeline_.now();
   const Time since = std::max<Time>(now - kOldestWord, seen_.at(machine.host).absent_at - kWordInTransit);
   const bool is_synced = view.epoch == open && view.stage != Stage::kSealed;
-  if (!is_synced || record.sealed_at >= since || now + machine.clock_error < record.closes_at()) return;
+  if (!is_synced || record.sealed_at >= since) return;
   ++timeline_.counts["check: looks at nodes that are behind"];
   if (!view.caught_up) return;
 
   const Context& context = *record.context;
   const auto vouched = [&](const PublicKey& key) { return could_have_vouched(key, open, since); };
-  demand(2 * std::ranges::count_if(context.keys, vouched) >= std::ssize(context.keys),
+  // A quorum has decided the epoch, so it takes more liars or rolled-back disks than 15% of the relays to pass this.
+  const std::size_t undecided = context.keys.size() - context.thresholds.quorum();
+  const std::size_t reckoned = std::min(context.thresholds.most_faulty(), context.state.roster.size() * 15 / 100);
+  demand(std::cmp_greater(std::ranges::count_if(context.keys, vouched), undecided + reckoned),
          "Latest: node {} says that it is caught up, {} ms after epoch {} was sealed without it", machine.host,
          (now - record.sealed_at).count(), open.value);
 }

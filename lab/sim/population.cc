@@ -28,7 +28,7 @@ RuleVersion first_rules_of(const Shape& shape) {
 // Every node knows the later versions, so a notice begins with the first reports.
 RuleBook rules_of(const Shape& shape) {
   RuleBook book = shape.real_audit ? RuleBook::released() : quick_rules();
-  book.versions.resize((shape.tickets == Tickets::kNever ? kLastWithoutTickets : kNewestRules).value);
+  book.versions.resize((shape.tickets == Tickets::kNever ? kLastWithoutTickets : shape.last_rules).value);
   return book;
 }
 

@@ -29,6 +29,7 @@ struct Shape {
   bool real_audit = false;
   Tickets tickets = Tickets::kFromGenesis;
   RuleVersion first_rules = kNewestRules;  // If it has tickets from genesis.
+  RuleVersion last_rules = kNewestRules;   // If it has tickets at all.
   std::uint32_t most_newcomers = 64;
 
   std::string describe() const;

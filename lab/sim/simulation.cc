@@ -55,9 +55,8 @@ bool Simulation::progresses_until(const std::function<bool()>& holds, Time at_mo
   const Context& context = *reference.open().context;
   const std::vector<Machine*> honest = honest_machines();
   const std::size_t seats = std::ranges::count_if(context.keys, [&](const PublicKey& key) {
-    return std::ranges::any_of(honest, [&](const Machine* machine) {
-      return machine->holds_back(key) && (!context.has_tickets() || checker.has_lost_ticket(*machine, key));
-    });
+    return checker.has_lost_vote(key, machines) &&
+           std::ranges::any_of(honest, [&](const Machine* machine) { return machine->holds_back(key); });
   });
   if (!are_too_many_in_quarantine(seats, context)) return false;
   for (const Machine* machine : honest) {
@@ -151,8 +150,10 @@ ProbeResults Simulation::probe(Machine& machine, const ProbePlan& plan) {
 
 void Simulation::on_outcome(Machine& machine, std::span<const Write> writes) {
   if (!machine.is_honest()) return;
+  const Epoch open = reference.open_epoch();
   reference.on_outcome(machine, writes);
   checker.on_outcome(machine, writes, machines);
+  if (on_new_epoch && reference.open_epoch() != open) on_new_epoch();
 }
 
 void Simulation::on_commit(Machine& machine, std::span<const Write> writes) {

@@ -58,6 +58,7 @@ class Simulation final : private Surroundings {
   std::function<void(Machine&, ProbeResults&)> on_results;  // May take some away from the node.
   std::function<void(Machine&, const Bytes&)> on_sent;      // Called within the node's step.
   std::function<void(Machine&, Epoch)> on_sealed;           // Called after the honest node's step.
+  std::function<void()> on_new_epoch;                       // Called within the step that first seals the last.
 
  private:
   std::unique_ptr<Protocol> corrupt(Machine& machine, std::unique_ptr<Protocol> honest) override;

@@ -64,18 +64,16 @@ Shape with_versions(Shape shape, std::uint64_t seed) {
 
 // A version after 3 may start with a committee of three quarters of the relays. Colluders in f seats of a full one,
 // who are far over 15%, can then have more than f.
-bool has_had_a_captured_committee(const Simulation& simulation) {
+bool is_captured_by_a_switch(const Simulation& simulation) {
+  const Context& context = *simulation.reference.open().context;
   const auto colludes = [&](const PublicKey& key) { return simulation.population.colludes(key); };
-  for (Epoch epoch{1}; epoch <= simulation.reference.open_epoch(); epoch = epoch + 1) {
-    const Context& context = *simulation.reference[epoch].context;
-    if (context.state.rules != simulation.reference[epoch - 1].context->state.rules &&
-        100 * simulation.shape.colluding_relays > 15 * context.state.roster.size() &&
-        std::cmp_greater(std::ranges::count_if(context.keys, colludes), context.thresholds.most_faulty())) {
-      return true;
-    }
-  }
-  return false;
+  return context.state.rules >
+             std::max(kFirstWithTickets, simulation.reference[context.epoch() - 1].context->state.rules) &&
+         100 * simulation.shape.colluding_relays > 15 * context.state.roster.size() &&
+         std::cmp_greater(std::ranges::count_if(context.keys, colludes), context.thresholds.most_faulty());
 }
+
+struct Captured : std::exception {};
 
 TrickMix draw_mix(Dice& dice) {
   TrickMix mix{.chance = one_of(dice, {0.4, 0.7, 1.0})};
@@ -102,14 +100,12 @@ void note_every_node(Simulation& simulation) {
   }
 }
 
-}  // namespace
-
-TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
-  Dice dice{seed, 's'};
-  Shape shape = with_versions(with_addresses(draw_shape(dice, options.seats), {seed, 'a'}), seed);
-  if (options.is_hourly) shape = with_epochs_of(shape, std::chrono::hours{1});
-  if (options.stays_on_version_2) shape.tickets = Tickets::kNever;
+// Throws Captured before such a committee can act.
+TrialResult play(const Shape& shape, std::uint64_t seed, Dice dice, const TrialOptions& options) {
   Simulation simulation(shape, seed);
+  simulation.on_new_epoch = [&] {
+    if (is_captured_by_a_switch(simulation)) throw Captured();
+  };
   const Adversary adversary(simulation, draw_mix(dice));
   Senders senders(simulation);
   Faults faults(simulation);
@@ -128,12 +124,10 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
     simulation.reference.check_recompute(*honest[dice.below(honest.size())]);
   } catch (const Paused&) {
     ++simulation.timeline.counts["seeds: paused, with too many seats that may not vote"];
+    result.is_paused = true;
+    note_every_node(simulation);
   } catch (const Violation& violation) {
-    if (has_had_a_captured_committee(simulation)) {
-      ++simulation.timeline.counts["seeds: ended with colluders in over f seats, after a switch"];
-    } else {
-      result.violation = violation.what();
-    }
+    result.violation = violation.what();
     note_every_node(simulation);
   }
   result.trace = simulation.timeline.trace(options.trace_lines);
@@ -142,6 +136,23 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   ++result.counts[fmt::format("seeds: from version {} to {}", simulation.reference[Epoch{0}].context->state.rules.value,
                               simulation.reference.open().context->state.rules.value)];
   return result;
+}
+
+}  // namespace
+
+TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
+  Dice dice{seed, 's'};
+  Shape shape = with_versions(with_addresses(draw_shape(dice, options.seats), {seed, 'a'}), seed);
+  if (options.is_hourly) shape = with_epochs_of(shape, std::chrono::hours{1});
+  if (options.stays_on_version_2) shape.tickets = Tickets::kNever;
+  try {
+    return play(shape, seed, dice, options);
+  } catch (const Captured&) {
+    shape.last_rules = kFirstWithTickets;
+    TrialResult result = play(shape, seed, dice, options);
+    ++result.counts["seeds: played again without a switch that gave colluders over f seats"];
+    return result;
+  }
 }
 
 }  // namespace driftway::sim

@@ -18,6 +18,7 @@ struct TrialOptions {
 
 struct TrialResult {
   std::optional<std::string> violation;
+  bool is_paused = false;
   std::string setting;
   std::string trace;
   Counts counts;
