@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kMostReplayedBytes = 24'000'000;
 // So does one that takes longer than this over one epoch. Its peers may keep fewer epochs than it does.
 constexpr Seconds kLongestReplayOfAnEpoch{30};
+constexpr int kRequestsBetweenSearches = 3;
 
 // An older release fetched skipped epochs without judging the last complete one, which must then be fetched again.
 void reopen_unjudged_latest(Head& head, const Archive& archive) {
@@ -38,6 +39,7 @@ void CatchUp::on_wake() {
 void CatchUp::on_new_epoch() {
   look_ahead_at_ = {};
   behind_since_.reset();
+  seek_at_.reset();
   entered_at_ = outbox_.now;
   level_.on_new_epoch();
 }
@@ -82,6 +84,20 @@ void CatchUp::check_age_of_trust(const Context& open) const {
                    std::min(outbox_.now.wall, entered_at_.wall + spent));
 }
 
+// Anyone can work out a node's neighbours, and make them rest or keep them busy. These others are drawn in secret.
+void CatchUp::seek_other_sources(bool is_behind) {
+  if (!is_behind) {
+    if (std::exchange(has_sought_, false)) peers_.seek({});
+    return seek_at_.reset();
+  }
+  if (outbox_.now.steady < seek_at_) return;
+  if (std::exchange(seek_at_, outbox_.now.steady + kRequestsBetweenSearches * outbox_.timeouts.request) &&
+      !is_downloading_state()) {
+    peers_.seek(retention_.keepers().some(local_.head.epoch, outbox_.random));
+    has_sought_ = true;
+  }
+}
+
 void CatchUp::look_ahead(const Context& open) {
   check_age_of_trust(open);
   look_ahead_at_ = outbox_.now.steady + outbox_.timeouts.request;
@@ -93,6 +109,7 @@ void CatchUp::look_ahead(const Context& open) {
     behind_since_.reset();
     keepers_ahead_.reset();
   }
+  seek_other_sources(newest > local_.head.epoch && !level_.holds());
   if (keepers_ahead_) {
     peers_.seek(keepers_ahead_->some(local_.head.epoch, outbox_.random));
   } else if (newest <= local_.head.epoch + epochs_worth_replaying(open) && !replay_is_stuck()) {

@@ -36,6 +36,7 @@ class CatchUp {
  private:
   void fall_behind();
   std::uint32_t epochs_worth_replaying(const Context& context) const;
+  void seek_other_sources(bool is_behind);
   void look_ahead(const Context& open);
   bool replay_is_stuck() const;
   void check_age_of_trust(const Context& open) const;
@@ -53,6 +54,8 @@ class CatchUp {
   SteadyTime look_ahead_at_;
   Now entered_at_;                          // The open epoch.
   std::optional<SteadyTime> behind_since_;  // In this epoch.
+  std::optional<SteadyTime> seek_at_;
+  bool has_sought_ = false;
   std::optional<SteadyTime> skip_put_off_at_;
 };
 

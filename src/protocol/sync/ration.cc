@@ -8,8 +8,25 @@ constexpr std::size_t kLargestWaitingBytes = 16'000;
 constexpr Milliseconds kBetweenTurns{50};
 // A rest must outlast all that the links may have queued, and end before the regular rounds of probes do.
 constexpr int kRestPercent = 33;  // Of an epoch.
-constexpr int kPossibleRests = 3;
-constexpr int kPercentBetweenRests = 22;
+constexpr int kPercentBetweenRests = 44;
+
+// A third of the seats, by lowest address, serve during the first rest, and those with the highest during the second.
+// So an honest quorum always has one that serves, and a node's seats are seldom at both ends.
+std::optional<int> draw_rest(const Overlay& overlay, Random& random) {
+  const Context& context = overlay.context();
+  std::vector<std::tuple<Addresses, std::uint16_t, Seat>> seats;
+  for (const Entry& member : context.state.committee) {
+    seats.emplace_back(member.description.addresses, member.description.peer_port,
+                       Seat{static_cast<std::uint32_t>(seats.size())});
+  }
+  std::ranges::sort(seats);
+  const auto is_own = [&](const auto& seat) { return overlay.roles().seats.contains(std::get<Seat>(seat)); };
+  const std::size_t serving = seats.size() - context.thresholds.quorum() + 1;
+  std::vector<int> rests;
+  if (std::ranges::none_of(std::span(seats).first(serving), is_own)) rests.push_back(0);
+  if (std::ranges::none_of(std::span(seats).last(serving), is_own)) rests.push_back(1);
+  return rests.empty() ? std::nullopt : std::optional(rests[random.below(rests.size())]);
+}
 
 }  // namespace
 
@@ -19,7 +36,8 @@ bool Ration::applies(bool for_deciding) const {
 }
 
 bool Ration::is_resting() const {
-  const Milliseconds rested = outbox_.now.wall - rests_from_;
+  if (!rests_from_) return false;
+  const Milliseconds rested = outbox_.now.wall - *rests_from_;
   return !at_rest_.available(outbox_.now.steady) && peers_.is_probing() && rested >= Milliseconds{} &&
          rested < outbox_.timeouts.epoch * kRestPercent / 100;
 }
@@ -39,8 +57,9 @@ void Ration::spend(std::size_t bytes) {
   const State& open = peers_.overlay().context().state;
   if (at_rest_.available(now) || std::exchange(rest_drawn_in_, open.epoch) == open.epoch) return;
   const Timeouts& timeouts = outbox_.timeouts;
-  const int percent_left = 100 - kPercentBetweenRests * static_cast<int>(outbox_.random.below(kPossibleRests));
-  rests_from_ = open.closes_at - timeouts.epoch * percent_left / 100 + timeouts.before_probing;
+  rests_from_ = draw_rest(peers_.overlay(), outbox_.random).transform([&](int rest) {
+    return open.closes_at - timeouts.epoch * (100 - kPercentBetweenRests * rest) / 100 + timeouts.before_probing;
+  });
 }
 
 bool Ration::hold(LinkId link, const Message& request) {

@@ -4,7 +4,7 @@
 //
 // A node does not know its line, which even the ration may fill. But a time is the quickest of many, so it is enough
 // that the line is free for a few of them. A node that is much in demand therefore rests for a part of each epoch, and
-// sends its peers elsewhere. Each draws its own part, so others are serving meanwhile.
+// sends its peers elsewhere. There are two such parts, and about half of the nodes serve during each.
 #pragma once
 
 #include <deque>
@@ -42,7 +42,7 @@ class Ration {
   Allowance at_rest_{kBytesPerSecondAtRest, kBurstAtRest};
   Allowance reserved_{kReservedBytesPerSecond, kBurstAtRest};
   std::optional<Epoch> rest_drawn_in_;
-  WallTime rests_from_;
+  std::optional<WallTime> rests_from_;
   std::map<LinkId, std::deque<Bytes>> waiting_;
 };
 
