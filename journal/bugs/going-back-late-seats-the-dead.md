@@ -1,10 +1,15 @@
-# Nodes that go back at the last moment let the switch to version 4 seat the dead
+# Late changes let the switch to version 4 seat the dead
 
-Status: open
+Status: fixed
 
-- **Found by** a model that tested [the mend](the-switch-seats-the-dead.md) on real nodes. A third of 40 relays were dead and listed, and a fifth went back to the last release two epochs before the switch. Its committee had no quorum.
-- **Cause.** Nodes decide on their signals by the block before. The draw uses the reports that are signed together with theirs.
-- **No mend was tried.** Released nodes compute that draw, and nodes learn of the change only once their own last signals are signed. To allow for it beforehand, they would have to refuse the switch in any network with that many dead, though all the living have upgraded.
-  Colluders gain nothing by it, since they could as well take those seats and stay silent.
-- Later switches are safe: version 4's draw tests its own pool.
-- **Test.** `Upgrade.SeatsNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment`.
+- **Found by** two models that tested [the mend](the-switch-seats-the-dead.md) on real nodes, with 40 relays. In each of three cases the switch's committee had no quorum:
+  1. A third were dead and listed, and a fifth went back to the last release two epochs before the switch.
+  2. A fifth had not upgraded, and 22% died two epochs before it.
+  3. Under 60% reported, so the notice outlasted the withdrawn signals. In the next epoch the draw looked impossible, and so harmless, and all signalled again.
+- **Cause.** Nodes decided on their signals by the block before. The draw uses the reports that are signed together with theirs.
+- **Fix.** Released nodes compute that draw, so it stays. In the last two epochs whose signals count, a node signs only after the others' reports are due. By then each living key has either reported or drawn a ticket, so the pool shows the roster that the draw would use. The node takes its signal back if a quarter of that draw's pool would be dead.
+  It also keeps it back while half of the steady relays do.
+- **Why a quarter, and not the 10% that holds for a block.** Colluders can show different reports to different nodes, and a few withdrawn signals make the draw worse. They can reach a quarter only if over 15% of the honest are dead, when they could stall the log anyway.
+- **Options that lost, on argument.** Refusing the switch wherever many are dead stops it even when all the living have upgraded. Counting the dead by a node's own probes gives each node another figure, and so brings those few withdrawals about with no colluder.
+- **Cost.** In those two epochs all reports leave together, 112 s before the close, and each block has a ticket for every relay: about 0.7 MB more at 9,000. A node that restarts in the three minutes before loses that report.
+- **Tests.** `NewRules.SeatNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment`, `NewRules.WaitAfterAnOutageInTheLastEpochWhoseSignalsCount` and `NewRulesWithFewReports`.

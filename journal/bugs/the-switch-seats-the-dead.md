@@ -7,5 +7,5 @@ Status: fixed
 - **Fix.** The draw is among version 3's sealed bytes, so it stays. But in the notice's last six epochs, nodes take their signals back if over 10% of its pool would be dead, and 5 points more than of the usual one. The notice then begins again. Version 4's draw has that test itself.
 - **The first mend** acted in one epoch, and on any excess. A model showed that a stall got round it, and that one straggler could then block the switch.
 - **Cost.** The switch waits, a notice at a time, until about two thirds of the steady relays are both alive and upgraded, or nearly all the living are upgraded.
-- **What remains.** Relays that die in those last two epochs are seated, as at any handover. See also [going back late](going-back-late-seats-the-dead.md).
+- Relays that die in the very last epoch are seated, as at any handover. [Changes in the one before](going-back-late-seats-the-dead.md) needed a further mend.
 - **Tests.** `NewRules`.

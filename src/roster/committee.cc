@@ -85,8 +85,9 @@ std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Ro
   return pool.empty() ? std::nullopt : std::optional(seat_from(std::move(pool), seats, beacon));
 }
 
-bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats) {
-  constexpr int kBearableDeadPercent = 10;  // Of a least pool, of which colluders may be a fifth.
+bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats,
+                          int bearable_percent) {
+  constexpr int kClearlyMorePercent = 5;
   std::vector<const Relay*> usual = usual_pool(roster, epoch, seats, {});
   const std::vector<const Relay*> knowing = pool_that_knows(version, roster, epoch, {});
   std::ranges::sort(usual, {}, &Relay::last_report);
@@ -95,8 +96,7 @@ bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch
   const auto percent_dead = [&](const std::vector<const Relay*>& pool) {
     return pool.empty() ? 0 : 100 * std::ranges::count_if(pool, is_dead) / std::ssize(pool);
   };
-  return percent_dead(knowing) > kBearableDeadPercent &&
-         percent_dead(knowing) > percent_dead(usual) + kBearableDeadPercent / 2;
+  return percent_dead(knowing) > bearable_percent && percent_dead(knowing) > percent_dead(usual) + kClearlyMorePercent;
 }
 
 }  // namespace driftway

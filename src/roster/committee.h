@@ -38,8 +38,11 @@ Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats,
 std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Roster& roster, Epoch epoch,
                                                    std::uint32_t seats, const Digest& beacon);
 
-// Whether that draw would have so many dead relays that silent colluders could stall it, and clearly more than
-// draw_committee's. A relay's signal outlives it.
-bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats);
+inline constexpr int kBearableDeadPercent = 10;  // Of a least pool, of which silent colluders may be a fifth.
+
+// Whether that draw would have more dead relays than is bearable, and clearly more than draw_committee's. A relay's
+// signal outlives it.
+bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats,
+                          int bearable_percent = kBearableDeadPercent);
 
 }  // namespace driftway

@@ -7,23 +7,32 @@ constexpr RuleVersion kOld{3};
 
 class NewRules : public testing::Test {
  protected:
-  // Of 20 relays, the last `stragglers` lack the new rules, and `dying` others die after they have signalled.
-  void begin_notice(Host stragglers, std::size_t dying) {
+  explicit NewRules(std::uint32_t seats = 16)
+      : scene({.honest_nodes = 20, .honest_relays = 20, .seats = seats, .term_epochs = 8, .first_rules = kOld}) {}
+
+  void go_back(Machine& node) const {
     RuleBook old_rules = upgraded->rules;
     old_rules.versions.resize(kOld.value);
-    for (Host host = 20 - stragglers; host < 20; ++host) {
-      scene.node(host).installation.network = std::make_shared<const Network>(upgraded->genesis, old_rules);
-    }
+    node.installation.network = std::make_shared<const Network>(upgraded->genesis, old_rules);
+  }
+
+  // Of 20 relays, the last `stragglers` lack the new rules, and `dying` others die after they have signalled.
+  void begin_notice(Host stragglers, std::size_t dying) {
+    for (Host host = 20 - stragglers; host < 20; ++host) go_back(scene.node(host));
     scene.run_epochs(2);
     scene.simulation.run_for(Seconds{10});
     ASSERT_EQ(scene.state().upgrade.value().starts, Epoch{8});
+    kill_some_that_signalled(dying);
+  }
+
+  void kill_some_that_signalled(std::size_t dying) {
     std::vector<Machine*> signalled = scene.simulation.honest_machines();
-    signalled.resize(20 - stragglers);
+    std::erase_if(signalled, [this](const Machine* each) { return each->installation.network != upgraded; });
     std::ranges::stable_sort(signalled, {}, [](const Machine* each) { return each->view().seats.size(); });
     for (Machine* each : std::span(signalled).first(dying)) scene.faults.kill(*each, kUntilHealed);
   }
 
-  Scene scene{{.honest_nodes = 20, .honest_relays = 20, .seats = 16, .term_epochs = 8, .first_rules = kOld}};
+  Scene scene;
   const std::shared_ptr<const Network> upgraded = scene.simulation.population.network();
 };
 
@@ -54,6 +63,48 @@ TEST_F(NewRules, DoNotWaitForOneStraggler) {
   scene.run_epochs(6);
   EXPECT_EQ(scene.state().rules, kOld + 1);
 }
+
+TEST_F(NewRules, SeatNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment) {
+  begin_notice(0, 5);
+  scene.run_epochs(4);
+  ASSERT_EQ(scene.open_epoch(), Epoch{6});  // Its reports are the last that the draw goes by.
+  std::vector<Machine*> living = scene.simulation.honest_machines();
+  std::erase_if(living, std::not_fn(&Machine::is_up));
+  for (Machine* node : std::span(living).first(5)) {
+    go_back(*node);
+    node->restart();
+  }
+  scene.run_epochs(4);
+  EXPECT_EQ(scene.record({6}).block.value().header.reports, 15);
+  EXPECT_EQ(scene.state().rules, kOld);
+}
+
+TEST_F(NewRules, WaitAfterAnOutageInTheLastEpochWhoseSignalsCount) {
+  begin_notice(4, 0);
+  scene.run_epochs(4);
+  kill_some_that_signalled(6);
+  scene.run_epochs(4);
+  EXPECT_EQ(scene.record({6}).block.value().header.reports, 14);
+  EXPECT_EQ(scene.state().rules, kOld);
+}
+
+class NewRulesWithFewReports : public NewRules, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  NewRulesWithFewReports() : NewRules(7) {}
+};
+
+// Eleven reports of 20 are too few to end the notice.
+TEST_P(NewRulesWithFewReports, WaitWheneverTheOutageBegan) {
+  begin_notice(2, 0);
+  scene.run_epochs(GetParam());
+  kill_some_that_signalled(9);
+  scene.run_epochs(6 - GetParam());
+  EXPECT_EQ(scene.state().rules, kOld);
+  EXPECT_TRUE(scene.state().upgrade);
+}
+
+INSTANTIATE_TEST_SUITE_P(EpochsIntoTheNotice, NewRulesWithFewReports, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace driftway::sim

@@ -164,7 +164,7 @@ bool waits_for_the_living(RuleVersion from) {
 
 TEST(Upgrade, SeatsNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment) {
   EXPECT_TRUE(waits_for_the_living(kNewestRules));
-  KNOWN_BUG("going-back-late-seats-the-dead", waits_for_the_living({3}));
+  EXPECT_FALSE(waits_for_the_living({3}));  // That draw is frozen. See NewRules for what nodes do about it.
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "protocol/epoch/reporter.h"
 
 #include "protocol/epoch/topics.h"
+#include "protocol/epoch/upgrade_signal.h"
 
 namespace driftway {
 namespace {
@@ -28,15 +29,6 @@ bool is_meagre(const Context& context, const ProbeResults& results) {
   }
   const AuditParameters& bars = context.genesis().audit;
   return 100 * asked < bars.least_asked_percent * partners || 100 * answered < bars.least_answered_percent * partners;
-}
-
-// Version 3 draws the committee for new rules even if that seats the dead in place of living relays that have yet to
-// upgrade, which could stall the log for good. So nodes take their signals back, and the notice begins again.
-bool must_put_new_rules_off(const Context& context) {
-  constexpr std::uint32_t kEpochsAhead = 6;  // Any of them may take no reports, after a stall.
-  const State& state = context.state;
-  return state.rules == RuleVersion{3} && state.upgrade && state.upgrade->starts <= state.epoch + kEpochsAhead &&
-         would_seat_more_dead(state.upgrade->version, state.roster, state.epoch, context.genesis().seats);
 }
 
 }  // namespace
@@ -126,9 +118,15 @@ void Reporter::on_results(const ProbeResults& results) {
 // Colluders alone are too few to bring this about.
 bool Reporter::others_are_reporting() const { return 3 * pool_.held(kReports).count() > context_.state.roster.size(); }
 
+SteadyTime Reporter::others_have_reported_by() const { return reports_due() + outbox_.timeouts.report_slack / 4; }
+
 void Reporter::sign(const ProbeResults& results) {
+  if (signal_depends_on_other_reports(context_) && !outbox_.due(others_have_reported_by())) {
+    unsigned_ = results;
+    return;
+  }
   RuleVersion signal = context_.network->rules.newest();
-  if (must_put_new_rules_off(context_)) {
+  if (must_put_new_rules_off(context_, pool_)) {
     signal = context_.state.rules;
     outbox_.warn(
         fmt::format("epoch {}: putting the new rules off, since too many of the relays that have upgraded are dead. "
@@ -160,6 +158,7 @@ void Reporter::advance(bool saw_the_epoch_begin) {
     plan(probing_ends());
   }
   if (meagre_ && others_are_reporting()) sign(*std::exchange(meagre_, {}));
+  if (unsigned_ && outbox_.due(others_have_reported_by())) sign(*std::exchange(unsigned_, {}));
   while (!unreleased_.empty() && outbox_.due(std::min(unreleased_.begin()->first, reports_due()))) {
     Part report = std::move(unreleased_.extract(unreleased_.begin()).mapped());
     watch({report.slot});

@@ -34,6 +34,7 @@ class Reporter {
   SteadyTime probing_ends() const;
 
   SteadyTime end_of_ample_window() const;  // That is planned now.
+  SteadyTime others_have_reported_by() const;
   bool has_every_report() const;
   void sign(const ProbeResults& results);
   void plan(SteadyTime ends);
@@ -57,7 +58,8 @@ class Reporter {
     Milliseconds overtime{};
   };
   std::optional<Window> planned_;
-  std::optional<ProbeResults> meagre_;  // To fall back on, if there is no time for the second window.
+  std::optional<ProbeResults> meagre_;    // To fall back on, if there is no time for the second window.
+  std::optional<ProbeResults> unsigned_;  // While their signal depends on the others' reports.
   std::multimap<SteadyTime, Part> unreleased_;
   Bitmap signed_;
   Bitmap watched_;   // Released since the last check on progress.
