@@ -298,6 +298,26 @@ TEST(Tickets, StayWithANewDiskThoughASecondMachineStartsJustAfterItHasTakenThem)
   }
 }
 
+// The epoch after a stall closes as soon as it opens.
+TEST(Tickets, StayWithARunningNodeBesideTwoOtherMachinesAfterAStall) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Scene scene({.honest_nodes = 4, .honest_relays = 32, .seats = 10}, {}, seed);
+    scene.run_epochs(3 + seed % 2);
+    Machine& first = scene.node(0);
+    for (int other = 0; other < 2; ++other)
+      scene.faults.lose_disk(clone_of(scene, first, first.disk), Loss::kEmptied, {});
+    first.extra_sync_time = Seconds{1};
+    scene.run_to_close(Seconds{-1});
+    const Epoch stalled = scene.open_epoch();
+    scene.faults.partition({.sides = {{1, 1}, {2, 2}, {3, 3}}}, Seconds{150});
+    scene.simulation.run_for(Seconds{150});
+    ASSERT_EQ(scene.open_epoch(), stalled);
+    while (scene.open_epoch() < Epoch{6}) scene.run_epochs(1);
+    scene.simulation.run_for(Seconds{20});
+    EXPECT_EQ(first.view().abstains_because, "") << "seed " << seed;
+  }
+}
+
 TEST(Tickets, StayWithARunningNodeBesideTwoOtherMachines) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     Scene scene({.honest_nodes = 4, .honest_relays = 32, .seats = 10}, {}, seed);

@@ -26,6 +26,7 @@ struct LocalState {
   Epoch caught_up_in;                        // The last time.
   std::set<Ticket> drawn_since_catching_up;  // In the first epochs.
   Epoch last_attended;                       // In which this store reported, or this run was level before the close.
+  std::set<PublicKey> contested;             // The last block gave their tickets to another new store. See TicketGuard.
   KeyWatch key_watch;
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
 

@@ -33,10 +33,10 @@ void TicketGuard::advance() {
   roll_call_.votes_for(free_);
   if (!local_.caught_up_at) {
     // In a stall the node may never get level, and the others must still learn why its seats are silent.
-    const bool is_stalled =
-        !held_back_.empty() && cutoff_.has_closed() && outbox_.due(cutoff_.opened_at() + outbox_.timeouts.silence);
+    const bool is_stalled = !held_back_.empty() && cutoff_.has_closed() && has_left_time_for_losers();
     if (!is_stalled || std::exchange(has_drawn_for_the_needy_, true)) return;
     turn_ = std::max(turn_, Turn::kNewStores);
+    local_.contested.clear();
     draw();
     return;
   }
@@ -52,14 +52,20 @@ void TicketGuard::advance() {
   }
   const Turn last = std::exchange(turn_, std::max(turn_, turn_now()));
   const auto is_filled = [&](std::uint32_t slot) { return pool_.held(kTickets).has(slot); };
-  if (turn_ != last || std::ranges::any_of(reclaim_if_filled_, is_filled)) draw();
+  const bool ends_a_wait = !local_.contested.empty() && has_left_time_for_losers();
+  if (ends_a_wait) local_.contested.clear();
+  if (turn_ != last || ends_a_wait || std::ranges::any_of(reclaim_if_filled_, is_filled)) draw();
 }
 
 TicketGuard::Turn TicketGuard::turn_now() const {
   const Timeouts& timeouts = outbox_.timeouts;
   const SteadyTime renewals = cutoff_.expected_close() - timeouts.report_slack;
   if (outbox_.due(renewals)) return outbox_.due(renewals + timeouts.report_slack / 4) ? Turn::kImages : Turn::kRenewals;
-  return outbox_.due(cutoff_.opened_at() + timeouts.silence) ? Turn::kNewStores : Turn::kAtOnce;
+  return has_left_time_for_losers() ? Turn::kNewStores : Turn::kAtOnce;
+}
+
+bool TicketGuard::has_left_time_for_losers() const {
+  return outbox_.due(cutoff_.opened_at() + outbox_.timeouts.silence);
 }
 
 bool TicketGuard::may_be_an_image(const PublicKey& key) const {
@@ -116,6 +122,7 @@ std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, bool h
   const std::optional<std::uint32_t> replacement = ticket_slot_of(context_, key, TicketRank::kReplacement);
   const bool is_incoming = replacement && std::ranges::count(context_.keys, key) == 0;
   if (!local_.may_vote_for(key)) {
+    if (local_.contested.contains(key)) return std::nullopt;
     if (!replacement) return usual_if(turn_ >= Turn::kRenewals || moves_.has_lost(key));
     const bool waits = is_incoming && turn_ < Turn::kNewStores && !moves_.has_lost(key);
     return waits ? std::nullopt : std::optional(TicketRank::kReplacement);
@@ -182,6 +189,7 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
   std::erase_if(moves.lost, [&](const Move& move) {
     return is_old(move) || local_.may_vote_for(move.key) || !local_.caught_up_at;
   });
+  local_.contested.clear();
   for (const auto& [relay, secret] : roles_.relays) {
     const PublicKey& key = secret->public_key();
     const Part* logged = find_part(block.body[Section::kNonces], ticket_slot_of(context_, key).value());
@@ -193,6 +201,7 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
     const bool gives_way = may_be_an_image(key) && named_for(key) != kBlankTicket && !is_a_new_stores(*logged);
     if (local_.may_vote_for(key) && (!had_it || gives_way)) moves.taken.push_back({key, context_.epoch()});
     if (!local_.may_vote_for(key) && had_it && !gives_way) moves.lost.push_back({key, context_.epoch()});
+    if (!local_.may_vote_for(key) && !had_it && is_a_new_stores(*logged)) local_.contested.insert(key);
   }
   for (std::vector<Move>* each : {&moves.taken, &moves.lost}) std::ranges::sort(*each, {}, &Move::key);
   if (!moves.taken.empty() || !moves.lost.empty()) outbox_.store({kTicketMoves, encode(moves)});

@@ -24,7 +24,8 @@ namespace driftway {
 // If that *takes* it from a store that runs, the loser draws at once in the next epoch, and the taker yields to that
 // one ticket. Both remember it for some epochs, in case that ticket misses its block. A key gets its ranks an epoch
 // before its seat, so the seat begins with the store that had it first. For that, the loser's replacement must be the
-// first: any other store waits a minute with that of an incoming seat. A store that has just caught up may be an image,
+// first: any other store waits a minute with that of an incoming seat. One that has seen the key taken waits even if
+// that costs it the block, as after a stall. A store that has just caught up may be an image,
 // so whatever it draws for such a key counts as taken, it takes back nothing from another holder, and it renews an
 // incoming seat's ticket last.
 //
@@ -62,6 +63,7 @@ class TicketGuard final : public VoteGuard {
   void hold_every_key_back() override;
   std::string why_seats_are_held_back() const override;
   Turn turn_now() const;
+  bool has_left_time_for_losers() const;
   bool may_be_an_image(const PublicKey& key) const;
   void look_for_twins();
   void give_way(const Bitmap& seats);
