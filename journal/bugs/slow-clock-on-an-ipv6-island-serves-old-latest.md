@@ -7,5 +7,5 @@ Status: fixed
 - **An option that lost, on argument.** If such a node needed the word of all families, one of a small family could never become level.
 - **Fix.** Such a node takes the close to be ahead only while the same peers say that they have the epoch open.
 - **Cost.** If most of them have fast clocks, it needs proof that much sooner.
-- **What remains.** If most of those peers' clocks are slow too, nothing on the island can tell that the close has passed.
+- **Mended again.** If most of those peers' clocks were slow too, they told each other that the epoch was open. That word must now come from half of all relays, or from half of the seats, whom a node of a small family reaches by a roll call. It calls about every 15 s until the next epoch, and serves `held` if they do not answer (`CatchingUp.ASmallAddressFamilyWhoseClocksAreAllSlowServesNoOldLatest`).
 - **Test.** `CatchingUp.ASmallAddressFamilyDoesNotVouchForANodeThatRestartedOnASlowClock`.

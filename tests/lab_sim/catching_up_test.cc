@@ -351,6 +351,23 @@ TEST(CatchingUp, MembersStayLevelThroughASlowDecision) {
   EXPECT_EQ(scene.open_epoch(), Epoch{2});
 }
 
+TEST(CatchingUp, ASmallAddressFamilyWhoseClocksAreAllSlowServesNoOldLatest) {
+  Scene scene(with_one_bridge());
+  const std::vector<Machine*> island = add_ipv6_island(scene);
+  for (Machine* node : island) {
+    node->kill();
+    scene.faults.step_clock(*node, -with_one_bridge().epoch_length, kUntilHealed);
+    node->start();
+  }
+  const auto is_level = [](const Machine* node) { return node->view().caught_up; };
+  scene.run_to_close(Seconds{-70});
+  EXPECT_FALSE(scene.simulation.run_until([&] { return !std::ranges::all_of(island, is_level); }, Seconds{65}));
+  scene.faults.kill(scene.node(5), kUntilHealed);
+  for (Machine* node : island) node->restart();
+  scene.run_to_close(Seconds{30});
+  EXPECT_FALSE(scene.simulation.run_until([&] { return std::ranges::any_of(island, is_level); }, Seconds{240}));
+}
+
 TEST(CatchingUp, NodesOfASmallAddressFamilyDoNotVouchForEachOther) {
   Scene scene(with_one_bridge());
   const std::vector<Machine*> island = add_ipv6_island(scene);

@@ -74,13 +74,14 @@ bool Level::peers_say(Lately lately, const Peers::Claim& as_seats, const Peers::
   return seats_agree(lately, as_seats) || (heeds_draws() && peers_.neighbours().sample_says(agrees, among));
 }
 
-// A node that did not see the epoch begin knows the close only by its wall clock, which may be slow.
+// A node that did not see the epoch begin knows the close only by its wall clock, which may be slow. So may all
+// those of a small address family that is cut off.
 bool Level::is_before_close(const OpenEpoch& open, const Lately& lately) const {
   if (open.closes_by() <= outbox_.now.steady) return false;
   const Peers::Claim has_it_open = [is_level = vouches(), epoch = open.context().epoch()](const Progress& theirs) {
     return is_level(theirs) && !theirs.has_reached(epoch, Stage::kClosed);
   };
-  return entered_on_time_ || peers_say(lately, has_it_open, has_it_open, Among::kOwnFamilies);
+  return entered_on_time_ || peers_say(lately, has_it_open, has_it_open, Among::kAllRelays);
 }
 
 std::size_t Level::seats_for_a_proof() const {
@@ -129,7 +130,7 @@ void Level::advance(const OpenEpoch& open) {
   }
   open_until_ = has_heard_of_epoch_ && entered_on_time_ ? close : SteadyTime{};
   outbox_.due(std::max(heard_until_, open_until_));
-  if (is_in_doubt && (!seems_level_ || seeks_proof_)) peers_.call_roll();
+  if (is_in_doubt && (!seems_level_ || seeks_proof_ || close > now)) peers_.call_roll();
   if (is_in_doubt && seems_level_ && seeks_proof_) peers_.roll_call().call_linked_seats();
 }
 
