@@ -360,5 +360,21 @@ TEST(Membership, AJoinGetsThroughAQueueThatColludersKeepFull) {
   EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
 }
 
+TEST(Joins, ThatTheDirectoriesListLateAreAllTakenInThatEpoch) {
+  Scene scene({.honest_relays = 160, .most_changes = 2});
+  Machine& fleet = scene.simulation.add_machine(scene.simulation.population.empty_node());
+  Installation& own = fleet.installation;
+  while (own.settings.relays.size() < 10) {
+    own.settings.relays.push_back(scene.simulation.population.new_relay(own.addresses));
+    fleet.set_directory(with_listing(*own.directory, own.settings.relays.back()));
+  }
+  scene.run_epochs(1);
+  fleet.start();
+  scene.simulation.run_for(Seconds{40});
+  for (const HostedRelay& relay : own.settings.relays) scene.list(relay);
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.state().roster.size(), 170);
+}
+
 }  // namespace
 }  // namespace driftway::sim

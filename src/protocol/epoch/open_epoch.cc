@@ -151,6 +151,11 @@ void OpenEpoch::on_results(const ProbeResults& results) {
   reporter_.on_results(results);
 }
 
+void OpenEpoch::on_directory_changed() {
+  changes_requested_ = false;
+  gossip_.ask_again({Kind::kChange});
+}
+
 bool OpenEpoch::may_push_blocks(LinkId link) const {
   const auto leads = [&](View view) { return peers_.all().at(link).seats.has(context_->leader(view).value); };
   return subscriptions_.is_source(link) || leads(voter_.view()) || leads(voter_.view() + 1);

@@ -24,7 +24,7 @@ class OpenEpoch {
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void on_results(const ProbeResults& results);
   void on_sleep() { cutoff_.on_sleep(); }
-  void on_directory_changed() { changes_requested_ = false; }
+  void on_directory_changed();
   void submit(const Part& report);  // Throws Invalid.
   void advance();
   void abandon(const Context& later);  // Which is known to be final.

@@ -18,7 +18,7 @@ class RosterChanges {
   // Whether the node passes the change on and lists it. Another node's directory may differ, so refusal is no fault.
   bool backs(const Part& change) const;
 
-  // Peers offer a change only once, so one that the node does not back is kept, unchecked, in case that changes.
+  // Keeps a few that the node does not back, unchecked, in case its directory or the lists come to.
   void set_aside(LinkId link, bool is_guest, const Part& change);
   void take_up(const std::function<bool(const Part&)>& is_backed);  // Moves those that are valid into the pool.
 

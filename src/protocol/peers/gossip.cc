@@ -109,6 +109,13 @@ void Gossip::postpone(LinkId link, Topic topic, std::uint32_t slot) {
   await({.is_relied_on = true, .topic = topic, .slots = std::move(slots), .link = link});
 }
 
+void Gossip::ask_again(Topic topic) {
+  for (auto& [link, topics] : links_) {
+    if (topics.contains(topic)) topics.at(topic).asked = {};
+  }
+  round_is_needed_ = true;
+}
+
 // A seat sends its votes to every member that it has a link to, and another's word of them may overtake that.
 Bitmap Gossip::postpone_pushed(LinkId link, Topic topic, const Bitmap& seats) {
   Bitmap linked;

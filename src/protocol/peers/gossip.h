@@ -29,6 +29,7 @@ class Gossip {
   // The item is likely to come another way, so it is asked for only when a request for it would have run out.
   void postpone(LinkId link, Topic topic, std::uint32_t slot);
 
+  void ask_again(Topic topic);  // For all that peers have offered, and the pool has not taken.
   bool awaits_reports() const;
   std::size_t dealings_on_their_way() const;  // Asked for, and never overdue.
   std::vector<LinkId> members() const;        // That are in this epoch.
