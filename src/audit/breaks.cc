@@ -1,5 +1,7 @@
 #include "audit/breaks.h"
 
+#include <boost/container/flat_set.hpp>
+
 #include "audit/rifts.h"
 #include "base/parallel.h"
 
@@ -94,6 +96,25 @@ std::vector<Breaks> find_breaks(const Hearing& hearing) {
                            kWhole * own.silent_outside.broken >= kShifted * own.silent_outside.pairs);
   }
   return breaks;
+}
+
+bool is_split(const Hearing& hearing, std::uint32_t town) {
+  const Evidence& evidence = hearing.evidence;
+  boost::container::flat_set<std::uint32_t> ends;
+  const auto is_free = [&](std::uint32_t relay) {
+    return hearing.passes[relay] && evidence.relays[relay].seated && !ends.contains(relay);
+  };
+  for (const std::uint32_t relay : evidence.towns.relays[town]) {
+    for (const Timing& timing : evidence.timings_of(relay)) {
+      const std::uint32_t witness = timing.partner;
+      if (!timing.heard || timing.said == kSilence || timing.said - timing.best <= kDepths[1]) continue;
+      if (evidence.towns.town_of[witness] == town && is_free(relay) && is_free(witness) &&
+          hearing.rift_of(witness, relay, timing.said, timing) > kDepths[1])
+        ends.insert({relay, witness});
+    }
+  }
+  return kWhole * std::ssize(ends) / 2 >=
+         std::max(kWhole * kFew / 2, 2 * least_allowance(kWhole * evidence.turnouts[town]));
 }
 
 }  // namespace driftway::rule4

@@ -15,4 +15,8 @@ struct Breaks {
 
 std::vector<Breaks> find_breaks(const Hearing& hearing);  // By relay.
 
+// Many kept pairs of a town's passing seats have become over 30 ms slower, no two of which share a relay. In a crowd of
+// escorts no witness may meet enough movers to object, but the town as a whole does.
+bool is_split(const Hearing& hearing, std::uint32_t town);
+
 }  // namespace driftway::rule4

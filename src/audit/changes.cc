@@ -44,7 +44,7 @@ Ticks queue_of(const Evidence& evidence, std::uint32_t relay) {
     if (!timing.has_past() || timing.told == kSilence) continue;
     least = std::min(least, timing.told - timing.best);
     far += timing.km >= kFalseKm ? 1 : 0;
-    if (timing.km >= kNextKm)
+    if (timing.km >= kNextKm && (timing.km < kFarKm || !timing.imposed))
       (timing.km < kFarKm ? in_region : beyond).push_back(timing.told - std::max(timing.said, timing.best));
   }
   const Ticks afar = beyond.size() < kChance ? 0 : scoring::quantile(std::move(beyond), 2).value();
@@ -119,6 +119,13 @@ bool lacks_several_sites(const Evidence& evidence, std::uint32_t town, bool offl
   return missing.size() > kChance && one_room_lead < 0;
 }
 
+// Whoever claims a town from a few hundred kilometres away has never had so short a pair there.
+bool has_been_in_town(const Evidence& evidence, std::uint32_t relay) {
+  return std::ranges::any_of(evidence.timings_of(relay), [&](const Timing& timing) {
+    return timing.km < kTownKm && std::min(timing.best, timing.told) < evidence.relays[relay].line + kShift;
+  });
+}
+
 }  // namespace
 
 // Each round hardly hears those whom the last suspects more, so a relay is not blamed for its partners' moves.
@@ -152,6 +159,28 @@ Changes::Changes(const Evidence& evidence)
     const Standing& standing = evidence.standing(relay);
     return in_fault[relay] && (standing.seated || standing.misses == 0) ? delay_abroad(relay) : 0;
   });
+  estranged_ = map_indices(evidence.size(), [&](std::uint32_t relay) { return count_estranged(relay); });
+}
+
+// The relays for which its far slower pairs stand. Partners are drawn evenly within a town, so colluders cannot make
+// that more than they are by choosing their towns. Against chance, a town counts only if most of its pairs are slower,
+// and no one pair or town counts for much.
+std::int64_t Changes::count_estranged(std::uint32_t seat) const {
+  boost::container::small_flat_map<std::uint32_t, std::pair<std::int64_t, std::int64_t>, kSlots> by_town;
+  for (const Timing& timing : evidence_.timings_of(seat)) {
+    if (!timing.heard || !timing.has_past() || is_set_aside(seat, timing)) continue;
+    auto& [slower, pairs] = by_town[evidence_.towns.town_of[timing.partner]];
+    slower += is_far_slower(timing.slower(), timing) ? 1 : 0;
+    ++pairs;
+  }
+  std::int64_t estranged = 0;
+  for (const auto& [town, count] : by_town) {
+    const auto [slower, pairs] = count;
+    if (2 * slower > pairs)
+      estranged += std::min(slower * evidence_.turnouts[town] / pairs,
+                            times(evidence_.size(), std::min(slower * kCrowd, kColluders / 2)));
+  }
+  return estranged;
 }
 
 // It has moved if many of its pairs with other towns are slower, or twice as many of those that told against any one
@@ -284,6 +313,7 @@ void Changes::find_faults(std::span<const Shift> shifts, bool of_seats) {
       if (evidence_.relays[relay].seated != of_seats) continue;
       in_fault[relay] = evidence_.country(relay) == country;
       is_spared[relay] = in_fault[relay] && shifts[relay].same_abroad;
+      is_expatriate_[relay] = is_spared[relay] && !has_been_in_town(evidence_, relay);
     }
   }
 }

@@ -43,6 +43,13 @@ class Changes {
                         evidence_.fastest(timing.km) + evidence_.relays[neighbour].line / 2;
     return time - std::min<Ticks>(timing.best, usual) - queues_[seat];
   }
+  // A rift between two seats is the first's own doing if more would have to have left it than can collude, or if it
+  // has always been beyond the reach of the second's fault.
+  bool is_own_doing(std::uint32_t seat, std::uint32_t neighbour) const {
+    return evidence_.relays[neighbour].seated &&
+           (!evidence_.may_all_collude(share_of(estranged_[seat] - estranged_[neighbour], kSlack)) ||
+            (in_fault[neighbour] && is_expatriate_[seat]));
+  }
   // Never within a town, or liars could silence it by claiming the country next door.
   bool is_set_aside(std::uint32_t relay, const Timing& timing) const {
     return timing.abroad && timing.km >= kTownKm && (in_fault[relay] || in_fault[timing.partner]);
@@ -74,6 +81,7 @@ class Changes {
   bool is_likelier_mover(std::uint32_t relay, std::uint32_t other) const {
     return kinds[relay] == Kind::kMoved && shifted[relay] > times(shifted[other], kSlack);
   }
+  std::int64_t count_estranged(std::uint32_t seat) const;
   Shift shift_of(std::uint32_t relay) const;
   void for_kept_pairs(std::uint32_t relay, const auto& visit) const;
   Share shift_toward_a_rival(std::uint32_t relay) const;
@@ -83,10 +91,12 @@ class Changes {
 
   const Evidence& evidence_;
   CheckedVector<bool> denies_ = CheckedVector<bool>(evidence_.size());
-  CheckedVector<Ticks> queues_;  // By relay.
-  CheckedVector<Ticks> delays_;  // By relay: what its fault adds, at most. It excuses no refused founder.
-  Noise noise_;                  // What this epoch's congestion adds to most pairs.
-  Share pace_ = kWhole;          // The middle pair of strangers in one region, over a typical one.
+  CheckedVector<bool> is_expatriate_ = CheckedVector<bool>(evidence_.size());
+  CheckedVector<std::int64_t> estranged_;  // By relay.
+  CheckedVector<Ticks> queues_;            // By relay.
+  CheckedVector<Ticks> delays_;            // By relay: what its fault adds, at most. It excuses no refused founder.
+  Noise noise_;                            // What this epoch's congestion adds to most pairs.
+  Share pace_ = kWhole;                    // The middle pair of strangers in one region, over a typical one.
 };
 
 }  // namespace driftway::rule4

@@ -16,6 +16,8 @@ struct Dissenter {
   bool news = false;
   std::uint32_t witness = 0;
   bool unmet = false;
+  bool says_so = true;  // Its own report has the rift.
+  bool is_own_doing = false;
 
   auto operator<=>(const Dissenter&) const = default;
 };
@@ -103,6 +105,7 @@ class Court {
     boost::container::flat_map<std::uint32_t, Dissenter> by_side;
     // Neither a lost probe nor a new pair makes an old rift new.
     boost::container::flat_map<std::uint32_t, std::int32_t> old_leads;
+    boost::container::flat_map<std::uint32_t, std::int32_t> own_word_leads;
     for (const Timing& timing : evidence_.timings_of(witness)) {
       if (!is_other(timing) || least[cohorts_.cohort_of[timing.partner]] < 0 || changes_.is_set_aside(witness, timing))
         continue;
@@ -126,11 +129,17 @@ class Court {
       const Ticks rift = is_faint && changes_.kinds[timing.partner] == Kind::kNew
                              ? least[cohorts_.cohort_of[timing.partner]]
                              : excess(timing);
-      strongest = std::max(strongest, {voice, ramp(rift, kRift - kSlowestLine), news, witness});
+      strongest = std::max(strongest, {.voice = voice,
+                                       .depth = ramp(rift, kRift - kSlowestLine),
+                                       .news = news,
+                                       .witness = witness,
+                                       .is_own_doing = changes_.is_own_doing(witness, timing.partner)});
+      own_word_leads[cohorts_.side_of[timing.partner]] +=
+          timing.told < evidence_.relays[witness].line + kSlowestLine ? -1 : 1;
     }
     for (const auto& [side, dissenter] : by_side) {
       if (old_leads[side] >= 0) continue;
-      dissenters_[side].push_back(dissenter);
+      dissenters_[side].emplace_back(dissenter).says_so = own_word_leads[side] >= 0;
       result_.dissenters[side].push_back({witness});
     }
   }
@@ -310,6 +319,13 @@ class Court {
     return changes_.kinds[side.relays.front()] == Kind::kNew && size_of(side.cohort) < kFew;
   }
 
+  // A witness that reports seats quick, while they report it slow, has left or is slandered. Either way they are where
+  // they claim. So that counts against them only if slander would have won them much of their town.
+  bool is_dismissed(const Dissenter& dissenter, std::size_t side) const {
+    const Share stake = share_of(std::ssize(dissenters_[side]), std::ssize(cohorts_.sides[side].relays));
+    return dissenter.news && (dissenter.is_own_doing || (!dissenter.says_so && stake < kQuick));
+  }
+
   // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent is remembered while enough of
   // its authors are silenced.
   void weigh_dissent() {
@@ -327,7 +343,12 @@ class Court {
     for (std::size_t side = 0; side < sides; ++side) {
       const auto& [cohort, relays] = cohorts_.sides[side];
       Share blame = 0;
-      for (const Dissenter& dissenter : dissenters_[side]) blame += dissenter.voice * blame_by(dissenter, cohort);
+      for (const Dissenter& dissenter : dissenters_[side]) {
+        if (is_dismissed(dissenter, side))
+          against[side] -= dissenter.voice;
+        else
+          blame += dissenter.voice * blame_by(dissenter, cohort);
+      }
       blame -= times(blame, ramp(allowance.background(heads[side]), against[side]));
       const Share enough = times(heads[side] / 2, is_handful(cohorts_.sides[side]) ? kFaint : kWhole);
       blame /= std::max(against[side], std::min(allowance.of(heads[side]), enough));

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "audit/breaks.h"
 #include "audit/other_towns.h"
 #include "audit/quantile.h"
 #include "audit/rifts.h"
@@ -37,15 +38,21 @@ struct Group {
   std::vector<std::uint32_t> objectors;
   std::vector<Ticks> rifts;            // The middle one of each objector.
   std::vector<std::uint32_t> accused;  // Once for each objector that finds it slow.
-  std::int64_t silences = 0;           // Among those pairs, as are the next two.
+  std::int64_t silences = 0;           // Among those pairs, as are the next three.
   std::int64_t changed = 0;
+  std::int64_t kept = 0;
   std::int64_t stopped = 0;  // Silences of relays that filed no report.
   bool upheld = false;       // The case against it.
   bool doubted = false;
   bool filtered = false;  // Only the accused are in doubt.
   bool mostly_cleared = false;
+  bool split = false;
 
   std::int64_t objectors_needed() const { return (least_allowance(kWhole * std::ssize(relays)) + kWhole - 1) / kWhole; }
+  // Most of it has met no objector.
+  bool is_crowd() const {
+    return std::ssize(relays) > std::max<std::int64_t>(kLargeTown, kGrowth * std::ssize(objectors));
+  }
   bool has_case() const { return std::ssize(objectors) >= objectors_needed(); }
 };
 
@@ -82,7 +89,10 @@ class Objection {
     }
     find_usual_rates();
     for (const auto& [witness, group, count] : complaints) hear(witness, group, count);
-    for (Group& group : groups_) group.doubted = group.has_case() || lacks_objectors(group);
+    for (Group& group : groups_) {
+      group.split = group.is_crowd() && is_split(hearing, evidence_.towns.town_of[group.relays.front()]);
+      group.doubted = group.has_case() || lacks_objectors(group);
+    }
     bar_doubted();
     for (Group& group : groups_) {
       if (!group.has_case()) continue;
@@ -120,6 +130,7 @@ class Objection {
                                   .is_beside = std::ranges::any_of(groups, &Group::doubted),
                                   .is_accused = accusers > 0,
                                   .is_backed = backers > 0,
+                                  .is_split = group.split,
                                   .is_in_crowd = is_rushed(relay) || is_often_slow(group) || has_met_too_few(relay)};
         }
       }
@@ -203,12 +214,13 @@ class Objection {
     return lead < 0 && hearing_.changes.in_outage[town];
   }
 
-  // Those who would object cannot: all of the town's honest witnesses may be missing, or enough of those who cast an
-  // earlier doubt are silenced.
+  // Those who would object cannot: all of the town's honest witnesses may be missing or lost in a crowd, or enough of
+  // those who cast an earlier doubt are silenced.
   bool lacks_objectors(const Group& group) {
     if (group.relays.empty() || is_mostly_honest(group)) return false;
     const std::uint32_t town = evidence_.towns.town_of[group.relays.front()];
-    if (kinds_[group.relays.front()] == Kind::kNew ? lacks_most(town) : is_left_alone(group, town)) return true;
+    if (kinds_[group.relays.front()] == Kind::kNew ? lacks_most(town) : group.split || is_left_alone(group, town))
+      return true;
     const auto was_refused = [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; };
     if (2 * std::ranges::count_if(group.relays, was_refused) <= std::ssize(group.relays)) return false;
     std::int64_t accusers = 0;
@@ -286,7 +298,9 @@ class Objection {
     SilenceCount elsewhere;
     SilenceCount strangers;
     for (const Timing& timing : evidence_.timings_of(witness)) {
-      if (!timing.asked || (timing.km >= kNearKm && 2 * losses_[timing.partner] > losses_[witness])) continue;
+      const bool shows_nothing =
+          2 * losses_[timing.partner] > losses_[witness] || !evidence_.relays[timing.partner].witness;
+      if (!timing.asked || (timing.km >= kNearKm && shows_nothing)) continue;
       (timing.km < kNearKm ? at_home : elsewhere).add(timing);
       if (timing.stranger) strangers.add(timing);
     }
@@ -295,18 +309,19 @@ class Objection {
   }
 
   // Calls visit(timing, rift). Any other refused witness is heard too if it has shown itself near. But it needs a seat
-  // against seats, and is not heard while liars trouble most towns.
+  // against seats, and is not heard while liars trouble most towns. Nor is a refused seat then, against the steady.
   void for_neighbours(std::uint32_t witness, const auto& visit) const {
     const auto timings = evidence_.timings_of(witness);
     const auto shows_near = [&](const Timing& timing) { return timing.quick && hearing_.passes[timing.partner]; };
     const bool is_refused = !hearing_.is_heard(witness);
-    if (is_refused && (hearing_.charges.usual_dissent > kLeastRate || std::ranges::none_of(timings, shows_near)))
-      return;
+    const bool is_one_of_many = !hearing_.passes[witness] && hearing_.charges.usual_dissent > kLeastRate;
+    if (is_refused && (is_one_of_many || std::ranges::none_of(timings, shows_near))) return;
+    const bool spares_the_steady = is_one_of_many || (is_refused && kinds_[witness] == Kind::kNew);
     const bool is_deaf = is_behind_firewall(witness);
     for (const Timing& timing : timings) {
       if (is_deaf && timing.told == kSilence) continue;
       if (!timing.asked || !is_tried(timing.partner) || hearing_.changes.is_set_aside(witness, timing)) continue;
-      if (is_refused && kinds_[witness] == Kind::kNew && kinds_[timing.partner] == Kind::kSteady) continue;
+      if (kinds_[timing.partner] == Kind::kSteady && spares_the_steady) continue;
       if (const std::optional<Ticks> rift = rift_seen_by(witness, timing)) visit(timing, *rift);
     }
   }
@@ -336,6 +351,7 @@ class Objection {
         rifts.push_back(rift);
         group.accused.push_back(timing.partner);
         group.changed += timing.told - timing.best > kSlowestLine ? 1 : 0;
+        group.kept += timing.has_past() ? 1 : 0;
         group.stopped += timing.told == kSilence && !evidence_.relays[timing.partner].filed ? 1 : 0;
         group.silences += timing.told == kSilence && hearing_.passes[witness] ? 1 : 0;
       });
@@ -366,7 +382,7 @@ class Objection {
   // against it only as far as the rift is deep or the objectors are many.
   Share charge_against(Group& group) {
     const auto heed = [&](const Timing& timing) { return hearing_.heed_elsewhere(timing, barred_); };
-    const Share changed = share_of(group.changed, std::ssize(group.accused));
+    const Share changed = share_of(group.changed, std::min(group.kept + kChance, std::ssize(group.accused)));
     const Share silent = share_of(group.silences, std::ssize(group.accused));
     std::ranges::sort(group.accused);
     group.accused.erase(std::ranges::unique(group.accused).begin(), group.accused.end());

@@ -14,6 +14,7 @@ struct Objections {
     bool is_beside = false;    // Any group of its town is in doubt.
     bool is_accused = false;   // An objector finds this very relay slow.
     bool is_backed = false;    // One finds it quick.
+    bool is_split = false;     // Many separate pairs of its town have broken.
     bool is_in_crowd = false;  // Too many who have arrived with it are slow, or only just pass.
   };
 

@@ -11,8 +11,10 @@ struct TownCount {
   std::int64_t broken = 0;
   std::int64_t gone = 0;
   std::int64_t newcomers = 0;
-  std::int64_t unheard = 0;  // Seats that are up, and have lost their say.
+  std::int64_t unheard = 0;    // Seats that are up, and have lost their say.
+  std::int64_t objectors = 0;  // Of its own, or of its country.
 
+  bool is_deserted() const { return gone >= kFew && share_of(gone, seats) > kBar; }
   bool is_torn() const { return broken >= kFew && share_of(broken, seats) > kBar; }
   bool is_muted() const { return unheard > std::max<std::int64_t>(seats / 2, kChance); }
 };
@@ -35,15 +37,34 @@ class Suspicion {
       town.broken += breaks_[relay].gravely ? 1 : 0;
       (seen.seated ? town.gone : town.newcomers) += is_unsettled(relay) ? 1 : 0;
     }
+    for (std::uint32_t town = 0; town < towns_.size(); ++town) {
+      for (const auto [witness] : objections.objectors[town])
+        towns_[town].objectors +=
+            evidence_.towns.town_of[witness] == town || evidence_.country(witness) == evidence_.towns.countries[town]
+                ? 1
+                : 0;
+    }
   }
 
   bool holds_against(std::uint32_t relay) const {
-    if (!hearing_.passes[relay]) return false;
-    const int signs = own_signs(relay) + signs_of_town(relay);
-    return signs > 0 && !has_proof(relay, signs) && !hearing_.is_placed_by_jury(relay);
+    if (!hearing_.passes[relay] || is_undisputed(relay)) return false;
+    // Where outsiders watch it and see no change, its own signs and its town's are of one quarrel.
+    const bool is_one_quarrel =
+        changes_.kinds[relay] == Kind::kSteady && hearing_.watched[relay] && !has_shifted(relay);
+    const int own = own_signs(relay);
+    const int signs = std::min(own + signs_of_town(relay), is_one_quarrel ? std::max(own, 2) : 3);
+    return signs > 0 && !has_proof(relay, signs) && !hearing_.is_placed_by_jury(relay) && !is_placed_by_town(relay);
   }
 
  private:
+  // Its town is all there, its country finds it near, and outsiders prove its group. Any other sign is then one of bad
+  // routes.
+  bool is_undisputed(std::uint32_t relay) const {
+    const std::uint32_t town = evidence_.towns.town_of[relay];
+    return evidence_.relays[relay].seated && hearing_.watched[relay] && towns_[town].objectors < 2 &&
+           !changes_.in_outage[town] && !breaks_[relay].shuns && slow_share_of(relay) == 0;
+  }
+
   // Other towns, then outsiders too, and at last only those who are too many to collude.
   bool has_proof(std::uint32_t relay, int signs) const {
     if (signs > 2)
@@ -52,17 +73,35 @@ class Suspicion {
     return hearing_.is_proved_elsewhere(relay, objections_.barred) && (signs == 1 || is_proved_by_outsiders(relay));
   }
 
+  // Its town is larger than the colluders can be, and too many whom it drew there find it quick for all to collude.
+  bool is_placed_by_town(std::uint32_t relay) const {
+    const std::uint32_t town = evidence_.towns.town_of[relay];
+    if (evidence_.may_all_collude(evidence_.turnouts[town])) return false;
+    std::int64_t drawn = 0;
+    std::int64_t quick = 0;
+    for (const Timing& timing : evidence_.timings_of(relay)) {
+      if (!timing.heard || timing.imposed || evidence_.towns.town_of[timing.partner] != town) continue;
+      ++drawn;
+      quick += timing.said < evidence_.fastest(kFalseKm - timing.km) ? 1 : 0;
+    }
+    return is_unlikely(quick, drawn, kColluders * evidence_.size() / evidence_.turnouts[town], kPlacingOdds);
+  }
+
   // No past speaks for it.
   bool is_unsettled(std::uint32_t relay) const {
     return evidence_.relays[relay].seated ? hearing_.is_gone(relay) : hearing_.has_arrived(relay);
   }
 
-  // A break is mutual, so one with neighbours who are refused counts for less.
+  bool has_shifted(std::uint32_t relay) const { return 2 * changes_.shifted[relay] > kShifted; }
+
+  // A break is mutual. So it counts for more at an end that other towns find slower too, and for less if the other end
+  // is refused.
   int own_signs(std::uint32_t relay) const {
     const Breaks& breaks = breaks_[relay];
     const bool has_changed = hearing_.has_arrived(relay) || changes_.kinds[relay] == Kind::kMoved || breaks.gravely;
     const Share slow = has_changed ? slow_share_of(relay) : 0;
     if (slow >= 2 * kFaint) return 3;
+    if (breaks.at_home && has_shifted(relay)) return slow_share_of(relay) > 0 ? 3 : 2;
     if (breaks.gravely || breaks.shuns || has_only_friends_left(relay) || is_slow_to_all(relay)) return 2;
     return breaks.at_home || slow > kFaint ? 1 : 0;
   }
@@ -85,15 +124,17 @@ class Suspicion {
   int signs_of_town(std::uint32_t relay) const {
     const std::uint32_t town = evidence_.towns.town_of[relay];
     const Objections::Doubt& doubt = objections_.doubts[relay];
+    if (changes_.is_bereft[town] && towns_[town].is_deserted()) return 2;
     if (is_unsettled(relay)) {
       if (doubt.doubted && (evidence_.relays[relay].seated || towns_[town].newcomers > kChance)) return 2;
       return doubt.is_beside || doubt.is_in_crowd || changes_.in_outage[town] || towns_[town].is_muted() ? 1 : 0;
     }
-    const bool has_changed = 2 * changes_.shifted[relay] > kShifted;
+    const bool has_changed = has_shifted(relay);
     if (!doubt.doubted && !(has_changed && (doubt.is_beside || doubt.is_in_crowd || changes_.is_bereft[town])))
       return 0;
     if (towns_[town].is_torn()) return 2;
-    const bool is_clear = !doubt.is_accused && (doubt.is_backed || !has_changed) && own_signs(relay) == 0;
+    const bool is_clear =
+        !doubt.is_accused && (doubt.is_backed || !(has_changed || doubt.is_split)) && own_signs(relay) == 0;
     return evidence_.relays[relay].seated && hearing_.watched[relay] && is_clear ? 0 : 1;
   }
 

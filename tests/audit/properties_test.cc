@@ -105,6 +105,17 @@ TEST_P(FaultsAdmitNobody, ThatEscortsFeignInTheHourWhenTheHonestGetSeats) {
   EXPECT_EQ(network.most_verified(liars, 2), 0);
 }
 
+// Each honest witness has a pair with only a mover or two. Their friends in the towns around vouch for them.
+TEST_P(FaultsAdmitNobody, ThatACrowdOfEscortsCausesByThinningTheHonestPairs) {
+  network = Network(number(190, 210), {0, 50});
+  const Relays honest = network.founders(number(35, 45), kJohannesburg);
+  const Relays movers = first_of(network.escorts(number(550, 600), kJohannesburg), number(15, 25));
+  for (const Claim& town : {Claim{{'Z', 'A'}, {-262, 296}}, Claim{{'Z', 'A'}, {-262, 264}}}) network.escorts(20, town);
+  for (Subject& subject : network.subjects) subject.standing.seated = true;
+  ASSERT_EQ(network.least_verified(movers, 2), std::ssize(movers));
+  EXPECT_EQ(network.most_verified(movers, 2, between(honest, movers, later_by(ms(40, 150)))), 0);
+}
+
 struct SlanderWinsNothing : RandomWorld {};
 INSTANTIATE_TEST_SUITE_P(Seed, SlanderWinsNothing, seeds());
 
@@ -116,6 +127,20 @@ TEST_P(SlanderWinsNothing, ThatCallsEverybodySlow) {
     EXPECT_GE(Network(network).least_verified(elsewhere, 3, reports(gang, elsewhere, lie)),
               std::ssize(elsewhere) * 97 / 100);
   }
+}
+
+// The towns that they call slow have more relays than can collude.
+TEST_P(SlanderWinsNothing, ThatSparesAllButALargeRegion) {
+  network.routes = Network::kTypical;
+  constexpr std::array kRegion = {kJohannesburg, kBloemfontein, kWindhoek, Claim{{'Z', 'A'}, {-339, 184}}};
+  for (const Claim& town : kRegion) network.founders(number(90, 110), town);
+  const Relays region = network.after(elsewhere);
+  for (const Claim& town : kRegion) network.escorts(number(5, 12), town);
+  network.run(3);
+  const Retiming lie = later_by(ms(30, 90));
+  for (const Tamper& slander :
+       {reports(network.after(region), region, lie), between(network.after(region), region, lie)})
+    EXPECT_GE(Network(network).least_verified(region, 2, slander), std::ssize(region) * 95 / 100);
 }
 
 // They are most of the town's near partners, and each other's.
@@ -194,6 +219,59 @@ TEST_P(HarmIsInProportion, ToOneProvidersSlowRoutesAbroad) {
   const Relays others = network.founders(number(12, 30), town);
   network.run(3);
   EXPECT_EQ(network.least_verified(others, 4, between(slowed, elsewhere, later_by(ms(25, 60)))), std::ssize(others));
+}
+
+// They report the times that they had before, or else what the other end measures.
+TEST_P(HarmIsInProportion, ToAFewMoversInEveryTown) {
+  network = Network(number(100, 150), network.routes);
+  const Relays honest = network.all();
+  for (const Claim& city : kCities) network.escorts(number(3, 6), city);
+  const Relays movers = network.after(honest);
+  network.run(2);
+  const Network before = network;
+  network.hide(movers, kSydney);
+  const Tamper boast = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (among(movers, from)) time = before.time(from, to);
+  };
+  for (const Tamper& tale : {boast, Tamper()}) {
+    Network told = network;
+    EXPECT_GE(told.least_verified(honest, 2, tale), std::ssize(honest) * 99 / 100);
+    EXPECT_EQ(told.verified(movers), 0);
+  }
+}
+
+// From a hub they keep their times toward all other towns, and report their own as quick as ever.
+TEST_P(HarmIsInProportion, ToAFewWhoLeaveARemoteTownAndDenyIt) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays honest = network.founders(number(60, 150), town);
+  const Relays movers = network.escorts(number(4, 12), town);
+  network.run(3);
+  EXPECT_EQ(network.least_verified(honest, 3, reports(honest, movers, later_by(ms(60, 200)))), std::ssize(honest));
+  EXPECT_EQ(network.verified(movers), 0);
+}
+
+// A few who claim its town are really some hundred kilometres abroad, so the fault comes between them and the rest.
+TEST_P(HarmIsInProportion, ToAFewMistakenClaimsDuringACountrysFault) {
+  network.routes.most = 80;
+  const Claim town = kBorderTowns[2];
+  const Relays country = network.founders(number(60, 150), town);
+  for (const Position site : {Position{501, 144}, Position{481, 116}, Position{439, 184}, Position{522, 210}}) {
+    network.founders(1, town);
+    network.machines.back().site = site;
+  }
+  network.run(3);
+  EXPECT_EQ(network.least_verified(country, 3, out_of(country, later_by(ms(30, 90)))), std::ssize(country));
+}
+
+// Each machine that restarts forgets its answers from one that has since stopped.
+TEST_P(HarmIsInProportion, ToOverlappingRestartsInATownThatIsTooLargeToCollude) {
+  const Relays town = network.founders(number(1500, 2000), one_of(kRemoteTowns));
+  const Tamper restarts = [&, machines = number(6, 12)](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (among(town, from) && among(town, to) && (from + 1) % machines == to % machines) unanswered(time);
+  };
+  EXPECT_GE(Network(network).least_verified(town, 1, restarts), std::ssize(town) * 95 / 100) << "as founders";
+  network.run();
+  EXPECT_GE(network.least_verified(town, 1, restarts), std::ssize(town) * 95 / 100);
 }
 
 struct SmallChangesAreNoMove : RandomWorld {};

@@ -231,6 +231,21 @@ TEST(Boasters, AtTheEdgeOfItsRegionDoNotVoidATownsReports) {
   EXPECT_EQ(network.least_verified(town, 2, reports(network.after(first), town, scaled_to(65))), 10);
 }
 
+// A newcomer gets a new panel whenever it is refused, and keeps one that suits it by going offline.
+TEST(Boasters, WhoHaveWaitedForAPairWithAWitnessDoNotVoidItsReport) {
+  Network network(100, Network::kTypical);
+  const Relays honest = network.founders(5, kJohannesburg);
+  network.run(2);
+  const Relays boasters = network.hide(network.add(150, kAuckland), kAuckland);
+  for (const std::uint32_t boaster : boasters) {
+    for (std::size_t slot = 0; const std::uint32_t witness : honest)
+      network.subjects[boaster].standing.panel[slot++] =
+          Slot::of(network.subjects[witness].standing.tag, Slot::kUntimed);
+  }
+  network.run(1, reports(honest, boasters, later_by(50)));
+  for (const std::uint32_t witness : honest) EXPECT_EQ(network.subjects[witness].standing.unheard, 0);
+}
+
 // Their friends are in other countries.
 TEST(Movers, AreRefusedThoughTheyFileNothingOrTheHonestAreFramed) {
   Network network(60, {0, 30});
