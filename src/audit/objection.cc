@@ -406,8 +406,8 @@ class Objection {
 
   // A large group in doubt bars its whole town, which may hold its escorts. Where most of a country is in doubt, its
   // other towns may only lack the honest witnesses to object. So they are barred too, if the whole country could
-  // collude. But if far more are in doubt than can collude, most of them are honest, and barring them would let slander
-  // refuse a continent.
+  // collude. But if well more are in doubt than can collude, many of them are honest, and barring them would let
+  // slander refuse a continent.
   void bar_doubted() {
     boost::container::flat_map<Country, std::int64_t> leads;
     std::int64_t doubted = 0;
@@ -424,7 +424,7 @@ class Objection {
         leads[evidence_.country(relay)] += in_doubt(group) ? 1 : -1;
       }
     }
-    const bool may_collude = doubted < times(evidence_.size(), 2 * kColluders);
+    const bool may_collude = doubted < times(evidence_.size(), kBar);
     for (const Group& group : groups_) {
       for (const std::uint32_t relay : group.relays) {
         const bool is_small = !evidence_.relays[relay].in_large_country;

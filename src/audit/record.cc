@@ -209,18 +209,18 @@ bool is_surrounded(const Hearing& hearing, std::uint32_t relay) {
 // The longest verified first, and only so fast that a crowd of newcomers cannot soon outvote a town. One that is not
 // surrounded must be near the root of a seat of its town, or newcomers on one machine could hand seats on across the
 // map.
-void admit_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
+void admit_witnesses(const Hearing& hearing, const Draw& draw, std::vector<Standing>& standings) {
   const auto claimed = [&](std::uint32_t relay) { return hearing.evidence.subjects[relay].claim.position; };
   for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
     std::int64_t seats = 0;
     boost::container::flat_set<Position> roots;
-    std::multimap<int, std::uint32_t, std::greater<>> waiting;  // By streak.
+    std::multimap<std::pair<int, std::uint32_t>, std::uint32_t, std::greater<>> waiting;  // By streak, and by lot.
     for (const std::uint32_t relay : town) {
       const Standing& standing = standings[relay];
       seats += standing.seated ? 1 : 0;
       if (standing.seated) roots.insert(standing.root.value_or(claimed(relay)));
       if (!standing.witness && standing.verified_since && standing.streak >= kProbation)
-        waiting.emplace(standing.streak, relay);
+        waiting.emplace(std::pair(standing.streak, draw.lots.empty() ? 0 : draw.lots[relay]), relay);
     }
     for (std::int64_t room = 1 + seats / kGrowth; const std::uint32_t relay : std::views::values(waiting)) {
       const auto root =
@@ -279,7 +279,7 @@ std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Mea
   });
   note_accusers(hearing, standings);
   dismiss_witnesses(hearing, standings);
-  admit_witnesses(hearing, standings);
+  admit_witnesses(hearing, draw, standings);
   give_tags(standings);
   for_each_index(standings.size(), [&](std::uint32_t relay) {
     if (!hearing.evidence.standing(relay).seated) standings[relay].usual_ms = usual_ms_of(hearing, relay);

@@ -32,6 +32,7 @@ struct Draw {
   std::vector<Pair> strangers;  // Drawn anew and evenly from all witnesses.
   std::vector<Pair> jurors;     // Drawn anew and evenly from the `jury_pool` witnesses nearest to one end.
   std::uint32_t jury_pool = 0;
+  std::vector<std::uint32_t> lots;  // By relay, to break ties in a way that nobody can choose.
 };
 
 struct Judgement {

@@ -81,6 +81,7 @@ class Drawing {
       most_picked_ = kMostPartners - kMostPicks;
     }
     for (const std::vector<std::uint32_t>& relays : order) pick_extras(relays);
+    result_.lots = random_.permutation(subjects.size());
     result_.schedule = schedule_of(subjects.size(), pairs_);
   }
 

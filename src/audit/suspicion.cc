@@ -7,15 +7,13 @@ namespace driftway::rule4 {
 namespace {
 
 struct TownCount {
-  std::int64_t seats = 0;  // That pass, as do the next three.
-  std::int64_t broken = 0;
+  std::int64_t seats = 0;  // That pass, as do the next two.
   std::int64_t gone = 0;
   std::int64_t newcomers = 0;
   std::int64_t unheard = 0;    // Seats that are up, and have lost their say.
   std::int64_t objectors = 0;  // Of its own, or of its country.
 
   bool is_deserted() const { return gone >= kFew && share_of(gone, seats) > kBar; }
-  bool is_torn() const { return broken >= kFew && share_of(broken, seats) > kBar; }
   bool is_muted() const { return unheard > std::max<std::int64_t>(seats / 2, kChance); }
 };
 
@@ -34,7 +32,6 @@ class Suspicion {
       town.unheard += seen.seated && seen.up && !hearing.is_heard(relay) ? 1 : 0;
       if (!hearing.passes[relay]) continue;
       town.seats += seen.seated ? 1 : 0;
-      town.broken += breaks_[relay].gravely ? 1 : 0;
       (seen.seated ? town.gone : town.newcomers) += is_unsettled(relay) ? 1 : 0;
     }
     for (std::uint32_t town = 0; town < towns_.size(); ++town) {
@@ -61,7 +58,7 @@ class Suspicion {
   // routes.
   bool is_undisputed(std::uint32_t relay) const {
     const std::uint32_t town = evidence_.towns.town_of[relay];
-    return evidence_.relays[relay].seated && hearing_.watched[relay] && towns_[town].objectors < 2 &&
+    return changes_.kinds[relay] == Kind::kMoved && hearing_.watched[relay] && towns_[town].objectors < 2 &&
            !changes_.in_outage[town] && !breaks_[relay].shuns && slow_share_of(relay) == 0;
   }
 
@@ -132,7 +129,6 @@ class Suspicion {
     const bool has_changed = has_shifted(relay);
     if (!doubt.doubted && !(has_changed && (doubt.is_beside || doubt.is_in_crowd || changes_.is_bereft[town])))
       return 0;
-    if (towns_[town].is_torn()) return 2;
     const bool is_clear =
         !doubt.is_accused && (doubt.is_backed || !(has_changed || doubt.is_split)) && own_signs(relay) == 0;
     return evidence_.relays[relay].seated && hearing_.watched[relay] && is_clear ? 0 : 1;

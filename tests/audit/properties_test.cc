@@ -213,6 +213,16 @@ TEST_P(HarmIsInProportion, ToALostPeeringAtAHub) {
   EXPECT_GE(network.least_verified(providers, 2, cut), std::ssize(providers) * 9 / 10);
 }
 
+TEST_P(HarmIsInProportion, ToACutBetweenTwoProvidersWhereOnlyTheirCountryVouches) {
+  network.routes = {0, 50};
+  network.founders(number(30, 50), {kJohannesburg.country, {-262, 296}});
+  const Relays bystanders = network.founders(number(40, 60), kJohannesburg);
+  const Relays first = network.founders(number(20, 30), kJohannesburg);
+  const Relays second = network.founders(number(20, 30), kJohannesburg);
+  network.run(3);
+  EXPECT_EQ(network.least_verified(bystanders, 2, between(first, second, unanswered)), std::ssize(bystanders));
+}
+
 TEST_P(HarmIsInProportion, ToOneProvidersSlowRoutesAbroad) {
   const Claim town = one_of(kRemoteTowns);
   const Relays slowed = network.founders(number(30, 60), town);
@@ -290,6 +300,15 @@ TEST_P(SmallChangesAreNoMove, OfAllOfATownsRoutes) {
   const Tamper detour = between(first_of(beside, 12), town, later_by(ms(24, 32)));
   ASSERT_EQ(network.least_verified(town, 3, detour), std::ssize(town));
   EXPECT_EQ(network.least_verified(town, 4, detour + out_of(town, later_by(ms(6, 8)))), std::ssize(town));
+}
+
+// Congestion spares some routes, and those still prove it. Its neighbours across the border find it much slower.
+TEST_P(SmallChangesAreNoMove, OfHalfOfATownsRoutesAbroad) {
+  network.routes = {0, 60};
+  const Relays town = network.founders(number(80, 140), {{'B', 'E'}, {508, 44}});
+  network.run(3);
+  EXPECT_GE(network.least_verified(town, 2, between(town, every(2, elsewhere), later_by(ms(50, 120)))),
+            std::ssize(town) * 9 / 10);
 }
 
 TEST_P(SmallChangesAreNoMove, OfTheRoutesAcrossAnOcean) {

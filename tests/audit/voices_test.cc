@@ -278,6 +278,16 @@ TEST(Probation, BeginsAgainAfterAnEpochOffline) {
   EXPECT_FALSE(network.subjects[newcomer.front()].standing.witness);
 }
 
+TEST(Probation, EndsNoSoonerForThoseWhoseIdsComeFirst) {
+  Network network(10, Network::kTypical);
+  network.founders(300, kFrankfurt);
+  const Relays first = network.add(40, kFrankfurt);
+  const Relays rest = network.add(120, kFrankfurt);
+  network.run(4);
+  const auto is_witness = [&](std::uint32_t relay) { return network.subjects[relay].standing.witness; };
+  EXPECT_LT(std::ranges::count_if(first, is_witness), std::ranges::count_if(rest, is_witness));
+}
+
 // The restarted machine has forgotten its answers from the one that stopped.
 TEST(Restart, AfterSixSeparateMachinesHaveStoppedCostsTheRestOfTheTownNothing) {
   Network network(3, Network::kTypical);
