@@ -214,8 +214,9 @@ TEST_P(HarmIsInProportion, ToALostPeeringAtAHub) {
 }
 
 TEST_P(HarmIsInProportion, ToACutBetweenTwoProvidersWhereOnlyTheirCountryVouches) {
-  network.routes = {0, 50};
+  network = Network(number(80, 100), {0, 50});
   network.founders(number(30, 50), {kJohannesburg.country, {-262, 296}});
+  network.founders(100, {kJohannesburg.country, {-339, 184}});  // So the town is not most of its country.
   const Relays bystanders = network.founders(number(40, 60), kJohannesburg);
   const Relays first = network.founders(number(20, 30), kJohannesburg);
   const Relays second = network.founders(number(20, 30), kJohannesburg);
