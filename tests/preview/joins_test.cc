@@ -32,7 +32,7 @@ TEST(Joins, HaveThePreviewedStatusInWildWorlds) {
   EXPECT_GE(counts.same_status, 206);
   EXPECT_GE(counts.same_basis, 174);
   EXPECT_GE(4 * counts.same_offer, 3 * counts.joins);
-  KNOWN_BUG("previews-miss-in-wild-worlds", 10 * counts.same_status >= 9 * counts.joins);
+  EXPECT_GE(10 * counts.same_status, 9 * counts.joins);
 }
 
 TEST(Joins, HaveThePreviewedStatusInWildWorldsAfterAPing) {
