@@ -423,10 +423,11 @@ class Court {
   }
 
   // Where most of a country is disputed, its other towns may only lack the honest witnesses to dissent. So they prove
-  // nothing, unless the disputed are more than can collude.
+  // nothing, unless the disputed are more than can collude, or it is a main country.
   OtherTowns::Heed provers_of(std::uint32_t cohort) {
     return [this, is_outside = outside(cohort)](const Timing& timing) {
-      const std::int64_t lead = timing.abroad ? 0 : leads_[evidence_.country(timing.partner)];
+      if (timing.abroad || evidence_.relays[timing.partner].in_main_country) return is_outside(timing);
+      const std::int64_t lead = leads_[evidence_.country(timing.partner)];
       return lead > 0 && evidence_.may_all_collude(lead) ? 0 : is_outside(timing);
     };
   }

@@ -29,6 +29,39 @@ TEST(Founders, WhoCrowdALonelyTownOfABusyCountryAreVerified) {
   EXPECT_EQ(network.least_verified(network.founders(220, {kNewYork.country, {476, -1223}})), 220);  // Seattle.
 }
 
+// A country with over a quarter of the witnesses, in cohorts that are all too small to stand for that.
+struct LargeCountry : testing::Test {
+  static constexpr Claim kMiami{kNewYork.country, {258, -802}};
+  Network network{100, Network::kTypical};
+  Relays dallas = network.founders(150, {kNewYork.country, {328, -968}});
+};
+
+TEST_F(LargeCountry, KeepsACrowdWhoseRouteToAFewNeighboursIsVeryBad) {
+  const Relays few = network.founders(5, kMiami);
+  network.founders(60, kMiami);
+  const Relays fleet = network.founders(240, kMiami);
+  EXPECT_EQ(network.least_verified(fleet, 2, between(few, fleet, later_by(70))), 240);
+}
+
+TEST_F(LargeCountry, HidesNoEscortedCrowdThatIsAbroad) {
+  for (const Claim& town : {kMiami, Claim{kNewYork.country, {213, -1579}}}) {  // No other town is near Honolulu.
+    Network flooded = network;
+    flooded.founders(5, town);
+    flooded.escorts(60, town);
+    EXPECT_EQ(flooded.most_verified(flooded.liars(240, town, kFrankfurt), 2), 0);
+  }
+}
+
+// Miami has most of the country's witnesses, and Orlando, 320 km off, has good routes to it.
+TEST_F(LargeCountry, ProvesItsLargestTownAgainstDissent) {
+  network = Network(100, Network::kTypical);
+  const Relays orlando = network.founders(40, {kNewYork.country, {285, -814}});
+  const Relays few = network.founders(20, kMiami);
+  const Relays fleet = network.founders(400, kMiami);
+  const Tamper routes = between(few, fleet, later_by(70)) + between(orlando, fleet, scaled_to(70));
+  EXPECT_EQ(network.least_verified(fleet, 1, routes), 400);
+}
+
 // The next towns have no honest witness, so the liars' friends there are believed.
 TEST(Founders, WhoAreRefusedAreNotVotedInByFriendsInTheNextTown) {
   Network network(50, Network::kTypical);
