@@ -1,6 +1,6 @@
 # Under `--hop middle`, the third of four hops in an onion circuit can be unlisted
 
-Status: fixed
+Status: open
 
 - **Found by** the model that mended [the second hop](onion-circuits-leave-the-middle-list.md), on a private Tor network.
 - **Cause.** Tor 0.4.9 keeps spare circuits of three hops, whose last it draws from all routers. When it needs four, it adds a hop to one of those. That can befall a circuit to a service's directory or introduction point, and a service's own circuit to a rendezvous point. A client's circuit to its rendezvous point has three hops, and keeps to the list.
@@ -15,6 +15,8 @@ Status: fixed
 
 - **Why no other option helps,** by a reading of Tor's source. `choose_good_exit_server` holds a spare's last hop only to `ExcludeNodes`, which restricts the entry and the exit too.
   `circuit_find_to_cannibalize` heeds only that and families. And only `__DisablePredictedCircuits` stops `circuit_predict_and_launch_new`, which also builds the circuit that ends Tor's start.
-- **Fix.** The fragment for middle hops has `__DisablePredictedCircuits 1`. It was first left to the user for its cost, but a leak by default is worse than a slow start.
-- **Cost.** Each first stream waits for a circuit, and Tor reports 75% until then. A mend without that cost is for Tor to hold a spare's last hop to `MiddleNodes`.
-- **Tests.** `faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list`, over 100 onion streams. `each_hop_keeps_to_its_list_and_a_refusal_carries_nothing` now checks every middle hop of every kind of circuit.
+  So the manual names that option, for users who wait for no start. A whole mend is for Tor to hold that hop to `MiddleNodes`.
+- **Tried again, and undone.** `__DisablePredictedCircuits 1` in the fragment itself (d26f4220). Every middle hop of every circuit was then listed, over 100 onion streams.
+  But a model that tested it found that Tor starts its onion services only after its first circuit, so a host that only serves stayed down. A program that waited for Tor's start hung too.
+  `fetch` cannot open that first stream, since it knows neither Tor's port nor when Tor starts.
+- **Tests.** `faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list`, which is expected to fail.

@@ -19,8 +19,6 @@ constexpr std::size_t kFingerprintDigits = 40;
 constexpr std::chrono::hours kReasonablyLive{24};  // For so long after its end, Tor still uses a consensus.
 constexpr std::size_t kVanguards = 4;              // This and the next are as in Tor.
 constexpr std::chrono::days kLongestAsVanguard{12};
-// Tor draws a spare circuit's last hop from all routers, and may later add another hop behind it.
-constexpr const char* kWithoutSpareCircuits = "__DisablePredictedCircuits 1\n";
 
 using Weights = std::map<std::string, std::uint32_t>;  // By a relay's name in a torrc.
 
@@ -152,8 +150,7 @@ std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const 
   if (names.empty()) return torrc_for(hop, nobody().relays);
   if (hop == Hop::kExit) return kWithoutConflux + allowing_only("ExitNodes", std::views::keys(names));
   if (hop == Hop::kMiddle) {  // In onion circuits, the two layers of vanguards override MiddleNodes.
-    return kWithoutSpareCircuits + std::string("/HSLayer3Nodes\n") +
-           allowing_only("HSLayer2Nodes", vanguards_among(names, draw)) +
+    return "/HSLayer3Nodes\n" + allowing_only("HSLayer2Nodes", vanguards_among(names, draw)) +
            allowing_only("MiddleNodes", std::views::keys(names));
   }
   // Tor exits at a lone entry beside an onion service, which once betrayed its guard by refusing to meet clients there.

@@ -86,8 +86,7 @@ TEST_F(TorChoice, PutsNoTextOfARelaysIntoATorrcAndNeverAnEmptyList) {
 TEST_F(TorChoice, NamesMiddlesForOnionCircuitsTooAndNeverALoneEntry) {
   add_relay(fingerprint('A'), "192.0.2.1");
   EXPECT_EQ(torrc_for(Hop::kMiddle, verdict.relays),
-            fmt::format("__DisablePredictedCircuits 1\n"
-                        "/HSLayer3Nodes\n/HSLayer2Nodes\nHSLayer2Nodes ${0}\n/MiddleNodes\nMiddleNodes ${0}\n",
+            fmt::format("/HSLayer3Nodes\n/HSLayer2Nodes\nHSLayer2Nodes ${0}\n/MiddleNodes\nMiddleNodes ${0}\n",
                         fingerprint('A')));
   EXPECT_EQ(torrc_for(Hop::kEntry, verdict.relays),
             fmt::format("/EntryNodes\nEntryNodes ${},${}\n", fingerprint('0'), fingerprint('A')));
