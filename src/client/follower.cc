@@ -43,7 +43,7 @@ Follower::Follower(SessionOptions options, const Clock& clock)
       snapshot_(session_.saved()) {
   const bool is_due = !snapshot_ || clock_.now().wall >= snapshot_->successor_due;
   refreshes_ = is_due ? 0 : 1;
-  refresh_at_ = is_due ? WallTime{} : session_.next_refresh();
+  refresh_at_ = is_due ? WallTime{} : session_.next_refresh(planned_at_.wall);
   const SignalsBlocked blocked;
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   stop_ = thread_.get_stop_token();
@@ -99,20 +99,21 @@ void Follower::stop() {
 void Follower::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     try {
-      sleep_until(refresh_at_, stop);
+      await_refresh(stop);
       if (!stop.stop_requested()) refresh(stop);
     } catch (const std::bad_alloc&) {  // Even for the message. The verdict that is held still expires.
-      refresh_at_ = clock_.now().wall + std::chrono::minutes{1};
+      planned_at_ = clock_.now();
+      refresh_at_ = planned_at_.wall + std::chrono::minutes{1};
     }
   }
 }
 
 // By both clocks, since the wall clock may be set back, and the steady one stands still in a suspend.
-void Follower::sleep_until(WallTime time, const std::stop_token& stop) {
-  const Now began = clock_.now();
+void Follower::await_refresh(const std::stop_token& stop) {
+  const SteadyTime at_the_latest = planned_at_.steady + (refresh_at_ - planned_at_.wall);
   std::unique_lock lock(mutex_);
-  for (Now now = began; !stop.stop_requested(); now = clock_.now()) {
-    const Milliseconds left = std::min(time - now.wall, (time - began.wall) - (now.steady - began.steady));
+  for (Now now = clock_.now(); !stop.stop_requested(); now = clock_.now()) {
+    const Milliseconds left = std::min(refresh_at_ - now.wall, at_the_latest - now.steady);
     if (left <= Milliseconds{}) return;
     changed_.wait_for(lock, stop, std::min(left, kBetweenLooksAtClock), [] { return false; });
   }
@@ -132,7 +133,8 @@ void Follower::refresh(const std::stop_token& stop) {
     notices_.insert(notices_.begin(), error.what());
     failure = Failure(cause_of(error), "{}", fmt::join(notices_, "; "));
   }
-  if (!stop.stop_requested()) refresh_at_ = session_.next_refresh();
+  planned_at_ = clock_.now();
+  if (!stop.stop_requested()) refresh_at_ = session_.next_refresh(planned_at_.wall);
   const std::scoped_lock lock(mutex_);
   const bool is_outdated = snapshot_ && !stop.stop_requested() && session_.has_outdated(*snapshot_);
   if (fresh || is_outdated) snapshot_.swap(fresh);  // The old one is freed after the lock.

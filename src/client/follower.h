@@ -32,7 +32,7 @@ class Follower {
 
  private:
   void run(const std::stop_token& stop);
-  void sleep_until(WallTime time, const std::stop_token& stop);
+  void await_refresh(const std::stop_token& stop);
   void refresh(const std::stop_token& stop);
   std::uint64_t changes_when_locked() const;
 
@@ -41,6 +41,7 @@ class Follower {
   std::vector<std::string> notices_;  // Of the refresh under way. This and the next two are the thread's alone.
   Session session_;
   WallTime refresh_at_;
+  Now planned_at_ = clock_.now();  // The one reading of the clocks from which that was drawn.
 
   mutable std::mutex mutex_;
   mutable std::condition_variable_any changed_;

@@ -84,12 +84,12 @@ bool Session::is_outdated(const Snapshot& snapshot) {
   return has_outdated(snapshot);
 }
 
-WallTime Session::next_refresh() {
-  WallTime time = client::next_refresh(has_shown_ ? client_ : Client(client_.checkpoint()), now(), random_);
+WallTime Session::next_refresh(WallTime planned_at) {
+  WallTime time = client::next_refresh(has_shown_ ? client_ : Client(client_.checkpoint()), planned_at, random_);
   const Milliseconds epoch = client_.checkpoint().epoch_length;
   // Not in a long stall, in which each refresh asks every source.
-  if (options_.refreshes_early && has_shown_ && now() < client_.successor_due() + 2 * epoch) {
-    const WallTime from = std::max(now(), client_.successor_due());
+  if (options_.refreshes_early && has_shown_ && planned_at < client_.successor_due() + 2 * epoch) {
+    const WallTime from = std::max(planned_at, client_.successor_due());
     time = std::min(time, from + epoch / kEarlyPausesAnEpoch + (time - from) / kEarlyRefreshIsSoonerBy);
   }
   options_.notice(fmt::format("refresh next at {}", utc_text(std::chrono::ceil<Seconds>(time))));

@@ -46,7 +46,8 @@ class Session {
   bool is_outdated(const Snapshot& snapshot);
 
   // Drawn afresh at each call. It is soon unless the last of the two calls above gave a snapshot.
-  WallTime next_refresh();
+  WallTime next_refresh() { return next_refresh(now()); }
+  WallTime next_refresh(WallTime planned_at);
 
  private:
   WallTime now() const { return clock_->now().wall; }  // Read at each step, since a sleep may come between any two.

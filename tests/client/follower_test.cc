@@ -19,8 +19,9 @@ constexpr Milliseconds kForever = 10min;
 
 class SetClock : public Clock {
  public:
-  Now now() const override { return {wall.load(), SystemClock().now().steady}; }
+  Now now() const override { return {wall.load(), SystemClock().now().steady + skipped.load()}; }
   std::atomic<WallTime> wall;
+  std::atomic<Milliseconds> skipped{};
 };
 
 // Epochs 0 to 7 are sealed. The one source serves the epoch `served`, or fails at 0, or hangs until it is cancelled.
@@ -167,6 +168,22 @@ TEST_F(FollowerTest, ForgetsNothingWhenItsClockLeapsAheadForAMoment) {
   set_time(6, 1min);
   served = 4;
   EXPECT_EQ(session.refresh()->verdict.epoch, Epoch{6});
+}
+
+TEST_F(FollowerTest, RefreshesSoonThoughItsClockReturnsJustAsItHasPlannedThat) {
+  std::atomic<bool> has_leapt = false;
+  options.notice = [&](const std::string& notice) {
+    if (notice.contains("over 30 days")) has_leapt = true;
+    if (has_leapt && notice.starts_with("refresh next")) set_time(6, 1min);
+  };
+  Follower follower(options, clock);
+  follower.wait(0, kForever);
+  set_time(6, std::chrono::days{40});
+  for (int looks = 0; looks < 2000 && requests < 2; ++looks) {
+    if (has_leapt) clock.skipped = clock.skipped.load() + 1min;
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_GE(requests, 2);
 }
 
 TEST_F(FollowerTest, MovesToTheNetworkOfANewCheckpointAtItsNextRefresh) {
