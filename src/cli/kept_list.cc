@@ -20,6 +20,7 @@ constexpr Seconds kBetweenTriesToList{10};
 constexpr Milliseconds kBetweenLooksAtSignals{5};
 constexpr Seconds kBetweenLooksAtExpiry{1};
 constexpr Seconds kLongestRepeating = std::chrono::hours{1};
+constexpr Seconds kRepeatingAfterSignal{15};  // Once more, since a shutdown waits for it.
 constexpr const char* kKeeperWasEnded =
     "the process that would withdraw the list at its expiry was ended. A systemd timer's service needs "
     "KillMode=process";
@@ -81,8 +82,8 @@ void KeptList::refuse(const char* cause) {
   }
   if (finish() || !is_restriction_ || written_as_.first == 0) return;
   // Whoever reads the file may still have an earlier list, whose keeper has been relieved.
-  if (fork() != 0) return;
   const EndingSignals ending;
+  if (fork() != 0) return;
   detach();
   exit_after_hook(ending, kLongestRepeating);
 }
@@ -189,7 +190,7 @@ void KeptList::withdraw_at(WallTime expiry, const EndingSignals& ending) {
   if (written_ == list && claim_ && !claim_->is_relieved() && holds_refusal()) {
     announce(options_.refusal("another run has withdrawn the list"));
   }
-  exit_after_hook(ending, signal == 0 ? kLongestRepeating : Seconds{});
+  exit_after_hook(ending, signal == 0 ? kLongestRepeating : kRepeatingAfterSignal);
 }
 
 // Exits with status 0, and returns in a process that holds none of the caller's locks and pipes.
@@ -197,6 +198,7 @@ void KeptList::detach() const {
   if (daemon(/*nochdir=*/1, /*noclose=*/0) != 0) {
     throw Error("cannot start the process that withdraws the list: {}", std::generic_category().message(errno));
   }
+  std::signal(SIGHUP, SIG_IGN);  // Drops the one that the parent's exit sends if that ends a terminal's session.
   const int claimed = std::max(claim_.value().descriptor(), STDERR_FILENO);
   for (int each = STDERR_FILENO + 1; each < claimed; ++each) close(each);
   closefrom(claimed + 1);
@@ -205,7 +207,7 @@ void KeptList::detach() const {
 // Nobody sees this hook fail, so it is repeated as under --follow, until a later run takes over.
 void KeptList::exit_after_hook(const EndingSignals& ending, Seconds patience) {
   const auto is_needed = [&] { return !claim_.value().is_relieved() && (version() == written_as_ || holds_refusal()); };
-  while (!finish() && patience > Seconds{} && is_needed() && ending.await(kBetweenLooksAtExpiry) == 0) {
+  while (!finish() && patience > Seconds{} && ending.await(kBetweenLooksAtExpiry) == 0 && is_needed()) {
     patience -= kBetweenLooksAtExpiry;
   }
   std::_Exit(EXIT_SUCCESS);  // The threads that `exit` would wait for were not forked.

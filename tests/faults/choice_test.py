@@ -366,9 +366,33 @@ class ChoiceTest(MirrorsTest):
         need(lambda: not running_fetches(), "the end of what fetch left running")
         self.assertEqual(self.calls.read_text().count(" 0 --hook failed"), 1)
 
+    def test_a_run_that_ends_its_terminals_session_keeps_its_list(self):
+        paths = [self.folder / f"list{place}" for place in range(20)]
+        for path in paths:
+            ends = [self.enterContext(os.fdopen(end)) for end in os.openpty()]
+            command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", self.honest, "--format", "torrc"]
+            run("setsid", "--ctty", "--wait", *command, "--out", path, env=self.environment, stdin=ends[1])
+        self.assertFalse(until(lambda: any(NOBODY in path.read_text() for path in paths), 2))
+
+    def test_a_hook_is_not_repeated_for_a_refusal_that_a_list_has_just_replaced(self):
+        broken = self.folder / "broken"
+        broken.touch()
+        command = ["--format", "torrc", "--out", self.out, "--hook", f"test ! -e {broken} && {self.hook[1]}"]
+        self.fetch(*command)
+        time.sleep(0.5)  # So that it is stopped in its pause.
+        (repeater,) = need(lambda: len(found := running_fetches()) == 1 and found, "one process")
+        os.kill(repeater, signal.SIGSTOP)
+        broken.unlink()
+        self.assertEqual(self.fetch(*command).returncode, 0)
+        time.sleep(10)
+        os.kill(repeater, signal.SIGCONT)
+        need(lambda: repeater not in running_fetches(), "its end")
+        self.assertNotIn("failed", self.calls.read_text())
+
     def test_a_list_is_withdrawn_when_a_shutdown_ends_its_keeper(self):
+        fails_once = f'[ "$DRIFTWAY_REFUSAL" ] && mkdir {self.folder}/first && exit 1; {self.hook[1]}'
         for kind, ending in (("torrc", signal.SIGTERM), ("ids", signal.SIGHUP)):
-            self.fetch("--format", kind, "--out", self.out, *self.hook)
+            self.fetch("--format", kind, "--out", self.out, "--hook", fails_once)
             self.assertNotIn("F" * 40, self.out.read_text())
             (keeper,) = running_fetches()
             os.kill(keeper, ending)
