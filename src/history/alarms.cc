@@ -1,5 +1,6 @@
 #include "history/alarms.h"
 
+#include <bit>
 #include <map>
 #include <set>
 #include <utility>
@@ -233,16 +234,30 @@ class Doubts {
   std::vector<ByCountry> counts_;
 };
 
-// When it first holds, and not for a crowd that came at once, which has its own sign.
+// When it first holds and as it doubles, or an honest newcomer would hide all later ones. Not for a crowd that came at
+// once, which has its own sign.
 void raise_turnover(Raised& raised, const AlarmWindow& window) {
+  const Roll& roll = *window.rolls[0];
   const Roll& last = *window.rolls[1];
-  const std::map<Area, std::int64_t> before = count_by_area(last, in_new_majority(last, window.timings[1]->entered));
+  // A relay that has only changed its port or key gets its new date on both sides.
+  std::vector<Epoch> last_entered = window.timings[1]->entered;
+  const std::vector<std::optional<RelayIndex>> places = places_in(roll, last);
+  for (std::size_t row = 0; row < last_entered.size(); ++row) {
+    const std::optional<RelayIndex> place = places[row];
+    if (!place || roll[place->value].mark.claim != last[row].mark.claim) continue;
+    last_entered[row] = window.timings[0]->entered.at(place->value);
+  }
+  std::map<Area, std::int64_t> before = count_by_area(last, in_new_majority(last, last_entered));
   std::set<Country> joined;
   for (const Alarm& alarm : raised.alarms()) {
     if (alarm.signs().has(Sign::kMassJoin)) joined.insert(alarm.country);
   }
-  raised.list(Sign::kTurnover, *window.rolls[0], in_new_majority(*window.rolls[0], window.timings[0]->entered),
-              [&](const Area& area) { return !area.second && !before.contains(area) && !joined.contains(area.first); });
+  const std::vector<bool> fresh = in_new_majority(roll, window.timings[0]->entered);
+  const std::map<Area, std::int64_t> now = count_by_area(roll, fresh);
+  const auto doublings = [](std::uint64_t relays) { return std::bit_width(relays / kLeastNewBeyondChurn); };
+  raised.list(Sign::kTurnover, roll, fresh, [&](const Area& area) {
+    return !area.second && doublings(now.at(area)) > doublings(before[area]) && !joined.contains(area.first);
+  });
 }
 
 Raised signs_in_rolls(std::span<const Roll* const> rolls) {

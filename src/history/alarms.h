@@ -41,7 +41,7 @@ struct Alarm {
 struct Timings {
   Schedule schedule;
   Measurements measurements;
-  std::vector<Epoch> entered;  // By relay: since when the roster has had its present entry.
+  std::vector<Epoch> entered;  // By relay: since when the roster has had it at its present claim, at the latest.
 };
 
 // A country may go dark, or a crowd arrive, over several epochs.

@@ -137,7 +137,9 @@ Timings timings_of(const Context& context, const Body& body) {
   if (context.state.rules != RuleVersion{1}) {
     for (RoundTrip& trip : timings.measurements) trip = trip.unmarked();
   }
-  for (const Relay& relay : context.state.roster) timings.entered.push_back(relay.last_change);
+  for (const Relay& relay : context.state.roster) {  // A new port or key leaves it verified.
+    timings.entered.push_back(std::min(relay.last_change, relay.standing.verified_since.value_or(relay.last_change)));
+  }
   return timings;
 }
 

@@ -6,8 +6,6 @@
 namespace driftway::history {
 namespace {
 
-constexpr std::int64_t kLeastNewBeyondChurn = 20;
-
 using Entries = std::vector<Epoch>;  // Ascending.
 
 std::int64_t entries_since(const Entries& entries, Epoch start) {

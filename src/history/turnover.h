@@ -7,6 +7,8 @@
 
 namespace driftway::history {
 
+inline constexpr std::int64_t kLeastNewBeyondChurn = 20;
+
 // By relay of `roll`, as is `entered`: it is one of the new majority of such a country. With no `entered`, none is.
 std::vector<bool> in_new_majority(const Roll& roll, std::span<const Epoch> entered);
 

@@ -91,6 +91,10 @@ class AlarmsTest : public ::testing::Test {
     return alarms;
   }
 
+  void change_port(std::string_view name) {
+    std::erase_if(entered_, [&](const auto& each) { return each.first.first.starts_with(name); });
+  }
+
   void expect_quiet(int epochs) {
     while (epochs-- > 0) EXPECT_THAT(close(), IsEmpty());
   }
@@ -149,7 +153,7 @@ TEST_F(AlarmsTest, RefusedLiarsWhoArriveAFewAtATimeRaiseOneOnceTheyAreMostOfThei
     find("liar", Reason::kContested);
     std::ranges::copy(close(), std::back_inserter(raised));
   }
-  EXPECT_THAT(raised, ElementsAre("IS 20 turnover", "IS 52 doubted"));
+  EXPECT_THAT(raised, ElementsAre("IS 20 turnover", "IS 40 turnover", "IS 52 doubted", "IS 80 turnover"));
 }
 
 TEST_F(AlarmsTest, RefusedLiarsWhoSpreadOverManyCountriesAndHoursRaiseThemOnce) {
@@ -170,7 +174,14 @@ TEST_F(AlarmsTest, LiarsWhoTakeOverACountryAFewAtATimeRaiseOne) {
     change("liar", [](Host& host) { host = {host.mark, kVienna, true}; });
     std::ranges::copy(close(), std::back_inserter(raised));
   }
-  EXPECT_THAT(raised, ElementsAre("IS 20 turnover"));
+  EXPECT_THAT(raised, ElementsAre("IS 20 turnover", "IS 40 turnover"));
+}
+
+TEST_F(AlarmsTest, ACountryWhoseRelaysChangeTheirPortsRaisesNone) {
+  add("islander", 14, kReykjavik);
+  expect_quiet(2);
+  change_port("island");
+  expect_quiet(2);
 }
 
 TEST_F(AlarmsTest, ACountryThatGrowsAsTheNetworkDoesRaisesNone) {

@@ -134,6 +134,16 @@ TEST_F(SealedLog, TheGroupsThatACutOffNodeHoldsSayThatTheyAreBehind) {
   EXPECT_EQ(answer("/v1/epochs/4/groups.json").at("behind"), false);
 }
 
+TEST_F(SealedLog, ANewPortDoesNotMakeAVerifiedRelayANewcomer) {
+  State state = chain.context->state;
+  state.roster[0].last_change = state.roster[1].last_change = Epoch{4};
+  state.roster[0].standing.verified_since = Epoch{1};
+  state.roster[1].standing.verified_since = Epoch{5};
+  const history::Timings timings = history::timings_of(Context(chain.network, state), {});
+  EXPECT_EQ(timings.entered[0], Epoch{1});
+  EXPECT_EQ(timings.entered[1], Epoch{4});
+}
+
 TEST_F(SealedLog, ALogThatCannotBeReadIsNotBlamedOnTheHistory) {
   struct Failing final : Archive {
     std::optional<Bytes> get(const Key& /*key*/) const override { throw Error("the disk has failed"); }
