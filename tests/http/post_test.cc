@@ -8,10 +8,10 @@
 namespace driftway::test {
 namespace {
 
-// At 64 KiB in 5 ms, the body takes over 4 s.
-TEST(Post, GoesOnBeyondItsPatienceWhileTheBodyMoves) {
+// A local proxy takes the whole body at once, and answers only when a slow line has carried it.
+TEST(Post, WaitsForASlowLineToCarryTheBody) {
   using boost::asio::ip::tcp;
-  const std::string body = std::string(52 << 20, ' ') + "}";
+  const std::string body = std::string(100'000, ' ') + "}";
   boost::asio::io_context context;
   tcp::acceptor listener(context, {boost::asio::ip::address_v4::loopback(), 0});
   const std::jthread slow_line([&] {
@@ -20,12 +20,12 @@ TEST(Post, GoesOnBeyondItsPatienceWhileTheBodyMoves) {
     boost::system::error_code failure;
     while (!failure && !piece.contains('}')) {
       socket.read_some(boost::asio::buffer(piece), failure);
-      std::this_thread::sleep_for(Milliseconds{5});
     }
+    std::this_thread::sleep_for(Seconds{3});
     socket.write_some(boost::asio::buffer(std::string_view("HTTP/1.1 204 -\r\n\r\n")), failure);
   });
   EXPECT_NO_THROW(
-      post_json("http://127.0.0.1:" + std::to_string(listener.local_endpoint().port()), body, "1", Seconds{3}, ""));
+      post_json("http://127.0.0.1:" + std::to_string(listener.local_endpoint().port()), body, "1", Seconds{1}, ""));
 }
 
 }  // namespace

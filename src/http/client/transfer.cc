@@ -131,7 +131,11 @@ int HttpTransfer::is_overdue(void* self, curl_off_t /*expected*/, curl_off_t rec
   }
   if (std::exchange(transfer.bytes_moved_, moved) != moved) transfer.moved_at_ = now;
   const Clock::time_point slow_line = transfer.began_at_ + Milliseconds{1000 * moved / kSlowestBytesASecond};
-  return now > std::min(std::min(transfer.moved_at_, slow_line) + transfer.patience_, transfer.deadline_) ? 1 : 0;
+  // Buffers and proxies take a body at once, and hide how far it has got.
+  const Clock::time_point sent_by = transfer.began_at_ + Milliseconds{1000 * sent / kSlowestBytesASecond};
+  return now > std::min(std::clamp(transfer.moved_at_, sent_by, slow_line) + transfer.patience_, transfer.deadline_)
+             ? 1
+             : 0;
 }
 
 long HttpTransfer::answered() const {
