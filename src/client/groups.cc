@@ -26,6 +26,18 @@ std::string group_name(std::string_view text) {
   return (text.starts_with('@') ? "" : "@") + boost::to_lower_copy(std::string(text), std::locale::classic());
 }
 
+std::string with_commas(std::string_view members) {
+  const std::string cell = boost::replace_all_copy(std::string(members), "\u00a0", " ");
+  std::vector<std::string> items;
+  boost::split(items, cell, [](char letter) { return std::string_view(" ,;\t\r\n").contains(letter); });
+  std::erase(items, "");
+  return boost::join(items, ",");
+}
+
+bool has_lower_case(std::string_view text) {
+  return std::ranges::any_of(text, boost::is_lower(std::locale::classic()));
+}
+
 }  // namespace
 
 Groups::Groups() {
@@ -39,22 +51,20 @@ void Groups::read(const std::filesystem::path& path) {
     if (members_.contains(name)) throw Invalid("there already is a group {}", quoted_text(name));
     // With a column for notes, "DE,FR" without quotes is a whole row, and its group would lack France.
     const auto is_stray_member = [&](const std::string& other) {
+      if (has_lower_case(other) && !other.contains('@') && !has_lower_case(row.text("countries")))
+        return false;  // A "no".
       return group_name(other) != name && other != row.text("countries") && names_members(other);
     };
     const std::vector<std::string> cells = row.cells();
     if (const auto stray = std::ranges::find_if(cells, is_stray_member, visible_part); stray != cells.end()) {
       throw Invalid("{} is outside the column countries; put spaces between a group's members", quoted_text(*stray));
     }
-    const std::string cell = boost::replace_all_copy(std::string(row.text("countries")), "\u00a0", " ");
-    std::vector<std::string> items;
-    boost::split(items, cell, [](char letter) { return std::string_view(" ,;\t\r\n").contains(letter); });
-    std::erase(items, "");
-    members_.emplace(name, countries_in(boost::join(items, ",")));
+    members_.emplace(name, countries_in(with_commas(row.text("countries"))));
   });
 }
 
 bool Groups::names_members(std::string_view text) const try {
-  return !countries_in(text).empty();
+  return !countries_in(with_commas(text)).empty();
 } catch (const Invalid&) {
   return false;
 }

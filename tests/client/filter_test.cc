@@ -256,7 +256,7 @@ TEST(Groups, AreBuiltInOrTheUsersOwn) {
   for (const char* rows : {"eu,CH\n", "a,UK\n", "a,\n", "a,DE,FR\n", "a,@b\nb,DE\n", "a,DE\na,FR\n"}) {
     EXPECT_THAT([&] { read(rows); }, ::testing::ThrowsMessage<Error>(HasSubstr(", line "))) << rows;
   }
-  write_file_atomically(file, "group,countries,note\nus,US PR,Mine\nb,DE,\nc,DE, FR\n");
+  write_file_atomically(file, "group,countries,note\nus,US PR,Mine\nb,DE,no\nc,DE, NL;US FR\n");
   EXPECT_THAT([&] { Groups().read(file); },
               ::testing::ThrowsMessage<Error>(::testing::ContainsRegex("line 4: .*FR. is outside")));
   std::filesystem::remove(file);
