@@ -16,6 +16,6 @@ Status: fixed
 - **Fix.** Both variants looked back five epochs, and liars can be slower than any window. But the roster says since when it has had each entry. So the sign `turnover` needs no window: it looks for any epoch since which half of a country is new, beyond the churn of the rest of the network.
   In 20 cases of `trickle` from seed 920000, with 2,000 relays for 24 epochs, its first form was raised 14 times, and nine cases have an alarm where eight had. The other families are found as before.
 - **Mended again.** A change of port made a whole node new, and that alarm then hid a real takeover. Now such a change raises nothing, a relay that has stayed verified keeps its age, and the sign is raised again as the newcomers double (`SealedLog.ANewPortDoesNotMakeAVerifiedRelayANewcomer`).
-- **Cost.** Three more alarms in six calm weeks, all for one country that hovered at the bar. Epochs that a node has already examined do not get the sign.
+- **Cost.** Three more alarms in six calm weeks, all for one country that hovered at the bar. Only epochs of version 4 get the sign, or nodes that had examined the earlier ones would differ from the rest. A relaunch forgets the dates, and colluders who change their entries can add their 15% to the churn.
 - **What no sign can do.** Verified liars who stay a minority of their country, or come no faster than the network's churn, have the claims, dates and findings of honest newcomers. Only their times could tell them apart, and the rule has found that those fit.
 - **Tests.** In `AlarmsTest`: `LiarsWhoTakeOverACountryAFewAtATimeRaiseOne` and `ACountryThatGrowsAsTheNetworkDoesRaisesNone`.

@@ -137,6 +137,8 @@ Timings timings_of(const Context& context, const Body& body) {
   if (context.state.rules != RuleVersion{1}) {
     for (RoundTrip& trip : timings.measurements) trip = trip.unmarked();
   }
+  // Earlier releases have examined those epochs without the dates, and a node may since have dropped their rosters.
+  if (context.state.rules <= RuleVersion{3}) return timings;
   for (const Relay& relay : context.state.roster) {  // A new port or key leaves it verified.
     timings.entered.push_back(std::min(relay.last_change, relay.standing.verified_since.value_or(relay.last_change)));
   }

@@ -144,6 +144,12 @@ TEST_F(SealedLog, ANewPortDoesNotMakeAVerifiedRelayANewcomer) {
   EXPECT_EQ(timings.entered[1], Epoch{4});
 }
 
+TEST_F(SealedLog, NoEpochThatAnEarlierReleaseCouldExamineHasTurnover) {
+  State state = chain.context->state;
+  state.rules = RuleVersion{3};
+  EXPECT_TRUE(history::timings_of(Context(chain.network, state), {}).entered.empty());
+}
+
 TEST_F(SealedLog, ALogThatCannotBeReadIsNotBlamedOnTheHistory) {
   struct Failing final : Archive {
     std::optional<Bytes> get(const Key& /*key*/) const override { throw Error("the disk has failed"); }
