@@ -85,6 +85,23 @@ Share vote_over(const Hearing& hearing, std::uint32_t relay, Families family) {
   return tally.proof();
 }
 
+// Colluders can be much of its panel, but not of its jury. Half of all its jurors must place both addresses, and three
+// quarters of those who timed both.
+bool jury_places_both(const Hearing& hearing, std::uint32_t relay) {
+  const Evidence& evidence = hearing.evidence;
+  scoring::Tally all(evidence.rivals);
+  scoring::Tally dual(evidence.rivals);
+  for (const Timing& timing : evidence.timings_of(relay)) {
+    if (!timing.juror || !timing.heard || timing.km < kNextKm || timing.km >= kRegionKm) continue;
+    const bool has_both =
+        evidence.subjects[timing.partner].families == (kIpv4 | kIpv6) && !evidence.relays[timing.partner].lost_ipv6;
+    const Ticks time = has_both && !timing.ipv6_silent ? evidence.testimony(timing) : kSilence;
+    all.add(timing.offset, time, kVoice);
+    if (has_both) dual.add(timing.offset, time, kVoice);
+  }
+  return 2 * times(all.proof(), evidence.turnout) >= kWhole && dual.proof() >= kWhole - kQuick;
+}
+
 // The least circle beyond which the vote rules out every place. A verified newcomer has won a stricter vote.
 std::uint16_t within_km(const scoring::Tally& tally, bool is_newcomer) {
   if (tally.proof() < kBar && !is_newcomer) return kFarthest.value;
@@ -256,6 +273,7 @@ Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
   const Share over_ipv4 = vote_over(hearing, relay, kIpv4);
   const Share over_ipv6 = vote_over(hearing, relay, kIpv6);
   if (4 * std::min(over_ipv4, over_ipv6) >= 3 * std::max(over_ipv4, over_ipv6)) return kIpv4 | kIpv6;
+  if (jury_places_both(hearing, relay)) return kIpv4 | kIpv6;
   return over_ipv4 > over_ipv6 ? kIpv4 : kIpv6;
 }
 

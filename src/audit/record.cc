@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "audit/quantile.h"
+#include "audit/rifts.h"
 #include "base/parallel.h"
 
 namespace driftway::rule4 {
@@ -189,6 +190,29 @@ void dismiss_witnesses(const Hearing& hearing, std::vector<Standing>& standings)
   }
 }
 
+// Witnesses that an older rule refused count as movers without seats. Those whom their town's seats find no slower than
+// a bad route makes them go on as refused founders. They answer together, since one may have met only its escorts.
+void release_older_refusals(const Hearing& hearing, std::vector<Standing>& standings) {
+  const Evidence& evidence = hearing.evidence;
+  for (std::uint32_t town = 0; town < evidence.towns.size(); ++town) {
+    if (evidence.is_thin() || hearing.changes.in_outage[town]) continue;
+    RiftCount count;
+    std::vector<std::uint32_t> near;
+    for (const std::uint32_t relay : evidence.towns.relays[town]) {
+      if (standings[relay].seated || !standings[relay].moved || !hearing.passes[relay]) continue;
+      const RiftCount before = count;
+      for (const Timing& timing : evidence.timings_of(relay)) {
+        if (timing.heard && timing.km < kNextKm && hearing.changes.has_stayed(timing.partner))
+          count.add(timing.said - evidence.fastest(timing.km) - evidence.relays[timing.partner].line);
+      }
+      if (count.pairs - before.pairs >= kLeastMet && count.deeper[1] == before.deeper[1] && !is_late(hearing, relay))
+        near.push_back(relay);
+    }
+    if (is_unusual(count.deeper[1], kLeastRate * count.pairs)) continue;
+    for (const std::uint32_t relay : near) standings[relay].moved = false;
+  }
+}
+
 // It lies among the witnesses who can place it, and not beyond them all. Those with a root place nobody.
 bool is_surrounded(const Hearing& hearing, std::uint32_t relay) {
   constexpr std::size_t kWays = scoring::kDirections;
@@ -278,6 +302,7 @@ std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Mea
     return after(hearing, relay, findings[relay].status == Status::kVerified, epoch);
   });
   note_accusers(hearing, standings);
+  release_older_refusals(hearing, standings);
   dismiss_witnesses(hearing, standings);
   admit_witnesses(hearing, draw, standings);
   give_tags(standings);

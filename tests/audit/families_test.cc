@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule4 {
 namespace {
@@ -132,6 +133,35 @@ TEST(SecondAddress, ThatAnswersOnlyFriendsIsWithheld) {
   ASSERT_EQ(network.vouched(friends, kIpv4 | kIpv6), 30);
   network.run(1, reports(abroad, friends, ipv4_only));
   EXPECT_EQ(network.vouched(friends, kIpv4), 30);
+}
+
+TEST(SecondAddress, ThatItsJuryPlacesIsNotWithheldOnItsTownsWord) {
+  Network network;
+  const Relays honest = network.in(kFrankfurt);
+  const Relays colluders = network.escorts(100, kFrankfurt);
+  network.give(anybody(), kBoth);
+  network.run(2);
+  Network dead = network;
+  network.run(1, reports(colluders, honest, ipv4_only));
+  EXPECT_GE(network.vouched(honest, kBoth), 48);
+
+  const Some near([&](std::uint32_t other) {
+    return !among(colluders, other) && distance(dead.machines[other].site, kFrankfurt.position).value < 700;
+  });
+  dead.run(1, reports(near, colluders, ipv4_only));
+  EXPECT_EQ(dead.vouched(colluders, kBoth), 0);
+}
+
+TEST(SecondAddress, IsNotWithheldOnTheWordOfScatteredColluders) {
+  Network network;
+  const Some colluders = every(7, network.all());
+  network.give(either(colluders, all_but(every(4, network.all()))), kBoth);
+  network.run(2);
+  const Relays town = network.in(kFrankfurt);
+  const std::ptrdiff_t before = network.vouched(town, kBoth);
+  network.run(1, reports(colluders, town, ipv4_only));
+  EXPECT_GE(network.vouched(town, kBoth), 25);
+  KNOWN_BUG("slander-withholds-an-ipv6-address", network.vouched(town, kBoth) >= before);
 }
 
 // Only the colluders have IPv6, so nobody else can try it.

@@ -3,6 +3,7 @@
 
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule4 {
 namespace {
@@ -226,6 +227,18 @@ TEST(Newcomers, ThatAllEuropePlacesAreNotKeptOutByTwoSlanderers) {
   network.run(3);
   const Relays honest = network.add(20, kFrankfurt);
   EXPECT_GE(network.least_verified(honest, 2, reports(slanderers, honest, unanswered)), 19);
+}
+
+TEST(Newcomers, ThatOnlyTheirTownCanPlaceAreNotKeptOutByASeventhOfIt) {
+  Network network(20, Network::kTypical);
+  network.founders(70, kJohannesburg);
+  const Some colluders = every(7, network.all());
+  network.run();
+  const Relays honest = network.add(20, kJohannesburg);
+  ASSERT_EQ(Network(network).least_verified(honest, 2), 20);
+  network.run(2, reports(colluders, honest, unanswered));
+  EXPECT_EQ(network.verified(all_but(honest)), network.size() - 20);
+  KNOWN_BUG("false-silence-keeps-newcomers-out", network.verified(honest) >= 19);
 }
 
 TEST(Newcomers, AreNotKeptOutForOverADayByACrowdThatArrivesWithThem) {

@@ -198,8 +198,19 @@ TEST(Founders, WhomAnOlderRuleRefusedAreVerifiedIfNewOnesWouldBe) {
   ASSERT_EQ(Network(network).least_verified(provider, 2, peering), 25);
   for (const std::uint32_t relay : others) network.subjects[relay].standing.seated = true;
   for (const std::uint32_t relay : provider) network.subjects[relay].standing.moved = true;
-  network.run(5, peering);
-  KNOWN_BUG("an-older-rules-refusal-lasts", network.verified(provider) == 25);
+  network.run(1, peering);
+  EXPECT_EQ(network.least_verified(provider, 4, peering), 25);
+}
+
+TEST(Movers, WhomAnOlderRuleCaughtGetNoTrialAsFounders) {
+  Network network(20, Network::kTypical);
+  network.founders(15, kJohannesburg);
+  network.escorts(40, kJohannesburg);
+  network.run();
+  const Relays movers =
+      network.hide(network.add(20, kJohannesburg, {.witness = true, .moved = true, .misses = 1}), kFrankfurt);
+  EXPECT_EQ(network.most_verified(movers, 6), 0);
+  for (const std::uint32_t relay : movers) EXPECT_TRUE(network.subjects[relay].standing.moved);
 }
 
 TEST(Outage, OfAFewInTownsThatVouchForEachOtherCostsTheRestNothing) {
