@@ -309,6 +309,9 @@ class Court {
       const Share least = dissenter.news ? std::clamp<Share>(kEven + share_of(shifted, kLag), 0, kEven) : unexcused;
       return std::clamp(even + share_of(later, kLag), times(dissenter.depth, least), kMostProof + kDoubt);
     };
+    // Seats that other towns watch are not blamed the more for what colluders alone could report of them.
+    if (dissenter.news && is_watched_[cohort] && words_[cohort].shift < kBar)
+      return std::min(blame_beside(theirs), kEven + kDoubt);
     // A shift that may be framed lessens the blame of the unwatched, but never so far that they stand.
     return std::max(blame_beside(theirs),
                     is_watched_[cohort] ? 0 : std::min(blame_beside(theirs.unframed()), kEven + kDoubt));

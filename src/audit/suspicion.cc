@@ -45,11 +45,7 @@ class Suspicion {
 
   bool holds_against(std::uint32_t relay) const {
     if (!hearing_.passes[relay] || is_undisputed(relay)) return false;
-    // Where outsiders watch it and see no change, its own signs and its town's are of one quarrel.
-    const bool is_one_quarrel =
-        changes_.kinds[relay] == Kind::kSteady && hearing_.watched[relay] && !has_shifted(relay);
-    const int own = own_signs(relay);
-    const int signs = std::min(own + signs_of_town(relay), is_one_quarrel ? std::max(own, 2) : 3);
+    const int signs = own_signs(relay) + signs_of_town(relay);
     return signs > 0 && !has_proof(relay, signs) && !hearing_.is_placed_by_jury(relay) && !is_placed_by_town(relay);
   }
 
@@ -62,12 +58,18 @@ class Suspicion {
            !changes_.in_outage[town] && !breaks_[relay].shuns && slow_share_of(relay) == 0;
   }
 
-  // Other towns, then outsiders too, and at last only those who are too many to collude.
+  // Other towns, then outsiders too, and at last only those who are too many to collude. But slander alone can give a
+  // steady seat of a watched town that many signs, so outsiders still do for one that much of its town finds near.
   bool has_proof(std::uint32_t relay, int signs) const {
-    if (signs > 2)
-      return evidence_.relays[relay].seated && !hearing_.is_gone(relay) &&
-             hearing_.is_proved_without_grace(relay, objections_.may_escort);
-    return hearing_.is_proved_elsewhere(relay, objections_.barred) && (signs == 1 || is_proved_by_outsiders(relay));
+    const auto is_proved = [&](Share bar) {
+      return hearing_.is_proved_elsewhere(relay, objections_.barred) && vote_of_outsiders(relay) >= bar;
+    };
+    if (signs <= 2) return is_proved((signs - 1) * kColluders);
+    const bool may_be_slandered =
+        changes_.kinds[relay] == Kind::kSteady && hearing_.watched[relay] && slow_share_of(relay) < 2 * kFaint;
+    return (may_be_slandered && is_proved(has_shifted(relay) ? kFramed : kColluders)) ||
+           (evidence_.relays[relay].seated && !hearing_.is_gone(relay) &&
+            hearing_.is_proved_without_grace(relay, objections_.may_escort));
   }
 
   // Its town is larger than the colluders can be, and too many whom it drew there find it quick for all to collude.
@@ -144,13 +146,13 @@ class Suspicion {
     return count.deeper.front() < 2 ? 0 : share_of(count.deeper.front(), count.pairs);
   }
 
-  bool is_proved_by_outsiders(std::uint32_t relay) const {
+  Share vote_of_outsiders(std::uint32_t relay) const {
     scoring::Tally tally(evidence_.faint_rivals);
     for (const Timing& timing : evidence_.timings_of(relay)) {
       if (hearing_.may_vote(relay, timing) && hearing_.is_outsider(evidence_.towns.town_of[relay], timing))
         tally.add(timing.offset, evidence_.testimony(timing), kVoice);
     }
-    return tally.proof() >= kColluders;
+    return tally.proof();
   }
 
   const Hearing& hearing_;

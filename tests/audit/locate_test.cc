@@ -1,8 +1,10 @@
 // The estimate of where a relay is, and the countries that it leaves possible.
 #include <gmock/gmock.h>
 
+#include "audit/locate_region.h"
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule4 {
 namespace {
@@ -33,6 +35,14 @@ TEST_F(Locate, FindsHonestRelaysWithShortLists) {
   }
   EXPECT_GE(network.finding(network.in(kFrankfurt)).basis, Basis::kOtherPlaces);
   EXPECT_THAT(network.finding(network.in(kReykjavik)).countries, testing::IsEmpty());
+}
+
+// Europe's times alone show that much.
+TEST_F(Locate, RulesOutFarCountriesForARemoteTown) {
+  network.run();
+  const Finding& finding = network.finding(network.in(kReykjavik));
+  EXPECT_TRUE(leaves_possible(finding.countries, kLondon.country));
+  KNOWN_BUG("not-in-drops-remote-countries", !leaves_possible(finding.countries, kTokyo.country));
 }
 
 TEST_F(Locate, DoesNotFollowAFalseClaim) {

@@ -54,6 +54,11 @@ struct Network {
     return relays;
   }
 
+  void hide_at_a_far_hub(std::uint32_t relay) {
+    const bool is_far = distance(subjects[relay].claim.position, kFrankfurt.position).value > 1100;
+    hide({relay, relay + 1}, is_far ? kFrankfurt : kNewYork);
+  }
+
   // Founders who collude.
   Relays liars(std::uint32_t count, const Claim& claim, const Claim& host) {
     return hide(founders(count, claim), host);

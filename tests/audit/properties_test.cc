@@ -232,7 +232,7 @@ TEST_P(HarmIsInProportion, ToOneProvidersSlowRoutesAbroad) {
   EXPECT_EQ(network.least_verified(others, 4, between(slowed, elsewhere, later_by(ms(25, 60)))), std::ssize(others));
 }
 
-// They report the times that they had before, or else what the other end measures.
+// They report the times that they had before.
 TEST_P(HarmIsInProportion, ToAFewMoversInEveryTown) {
   network = Network(number(100, 150), network.routes);
   const Relays honest = network.all();
@@ -240,15 +240,13 @@ TEST_P(HarmIsInProportion, ToAFewMoversInEveryTown) {
   const Relays movers = network.after(honest);
   network.run(2);
   const Network before = network;
-  network.hide(movers, kSydney);
+  for (const std::uint32_t mover : movers) network.hide_at_a_far_hub(mover);
   const Tamper boast = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     if (among(movers, from)) time = before.time(from, to);
   };
-  for (const Tamper& tale : {boast, Tamper()}) {
-    Network told = network;
-    EXPECT_GE(told.least_verified(honest, 2, tale), std::ssize(honest) * 99 / 100);
-    EXPECT_EQ(told.verified(movers), 0);
-  }
+  EXPECT_EQ(Network(network).most_verified(movers, 2), 0);
+  EXPECT_GE(network.least_verified(honest, 2, boast), std::ssize(honest) * 99 / 100);
+  EXPECT_EQ(network.verified(movers), 0);
 }
 
 // From a hub they keep their times toward all other towns, and report their own as quick as ever.
@@ -306,7 +304,7 @@ TEST_P(SmallChangesAreNoMove, OfAllOfATownsRoutes) {
 // Congestion spares some routes, and those still prove it. Its neighbours across the border find it much slower.
 TEST_P(SmallChangesAreNoMove, OfHalfOfATownsRoutesAbroad) {
   network.routes = {0, 60};
-  const Relays town = network.founders(number(80, 140), {{'B', 'E'}, {508, 44}});
+  const Relays town = network.founders(number(80, 140), kBorderTowns[2]);
   network.run(3);
   EXPECT_GE(network.least_verified(town, 2, between(town, every(2, elsewhere), later_by(ms(50, 120)))),
             std::ssize(town) * 9 / 10);

@@ -178,6 +178,28 @@ TEST(Restart, OfTwoMachinesOfTheLargestHubCostsOnlyTheirOwnRelays) {
   EXPECT_EQ(network.least_verified(rest, 1, between(first, second, unanswered)), 300);
 }
 
+// In a town that nobody else can prove, they could be the honest who were left behind.
+TEST(Movers, WhoLeaveEveryTownAndReportItSlowDoNotRefuseIt) {
+  Network network(150, {10, 110});
+  const Relays honest = network.all();
+  for (const Claim& city : kCities) network.escorts(5, city);
+  network.run(3);
+  for (const std::uint32_t mover : network.after(honest)) network.hide_at_a_far_hub(mover);
+  const auto verified = network.least_verified(honest, 2);
+  EXPECT_GE(verified, 2850);
+  KNOWN_BUG("slander-that-spares-the-far-refuses-a-continent", verified == 3000);
+}
+
+TEST(Slander, ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope) {
+  Network network(100);
+  const Some gang = every(7, network.all());
+  const Some victims([&](std::uint32_t relay) { return relay >= 900 && relay < 1200 && !gang.has(relay); });
+  network.run(2);
+  const auto verified = network.least_verified(victims, 3, reports(gang, victims, unanswered));
+  EXPECT_GE(verified, 9999);
+  KNOWN_BUG("false-silence-refuses-much-of-europe", verified >= 245);
+}
+
 // Honest witnesses would report the same if all of their region had left.
 TEST(Slander, ThatSparesTheFarWorldDoesNotRefuseARegion) {
   Network network(50, Network::kTypical);
@@ -244,8 +266,9 @@ TEST(Boasters, AtTheEdgeOfItsRegionDoNotVoidATownsReports) {
 
 // A newcomer gets a new panel whenever it is refused, and keeps one that suits it by going offline.
 TEST(Boasters, WhoHaveWaitedForAPairWithAWitnessDoNotVoidItsReport) {
-  Network network(100, Network::kTypical);
-  const Relays honest = network.founders(5, kJohannesburg);
+  Network network(0, Network::kTypical);
+  for (const Claim& town : {kFrankfurt, kLondon, kMadrid, kStockholm, kNewYork}) network.founders(250, town);
+  const Relays honest = network.founders(5, kMadrid);
   network.run(2);
   const Relays boasters = network.hide(network.add(150, kAuckland), kAuckland);
   for (const std::uint32_t boaster : boasters) {
