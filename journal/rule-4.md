@@ -126,3 +126,32 @@ We found nothing that separates those, slow lines, or movers from a town with no
 
 On ten unseen seeds, with the founders' new trial, the usual families went from version 3's 95.5 / 1.8 to 95.5 / 0.8. The running network went from 95.3 / 5.0 to 94.8 / 3.5, and wild worlds from 92.4 / 2.1 to 91.3 / 1.4.
 So `blackout` (11.0 accepted), `trickle` (7.2) and `stay-behind` (2.4) still miss the promise, and we did not trace those cases.
+
+## The fourth: count the liars that a word would take
+
+We tagged every verdict with the step that decided it, in calm wild worlds, the second generator's seed 1, 72 attacks by movers from seed 200, and twelve cases picked for losing. These are tuning seeds.
+
+| Cause | Mend | Before | After |
+|---|---|---|---|
+| [Mistaken claims during a fault](bugs/mistaken-claims-refuse-a-country-in-a-fault.md) | They are not heard. | Calm wild worlds 93.7 | 94.6 |
+| [Scattered movers](bugs/scattered-movers-refuse-their-towns.md) | A word that takes over 18% to be lying is not heard. | 75 in a made-up network | 95 |
+| Congestion abroad put watched towns in doubt. | No proof is needed while the country finds them near. | Second generator 77.2 | 78.1 |
+| A break cost both ends alike. | It costs more at the end that other towns find slower. | One `late-escorted` 13.9 accepted, one `outlying` 18.1 | 2.8 and 4.7 |
+| [A crowd thins the honest pairs.](bugs/escorts-carry-newcomers-in.md) | Count separate broken pairs. This replaces the share of broken seats. | One `trickle` 53, `sprinkled` 9.1 | 8.9 and 1.4 |
+
+Two mends for slander took that `late-escorted` back up to 6.2: [a cap on blame](bugs/false-silence-refuses-much-of-europe.md), and ending the bar on doubted towns at 20% of the roster.
+The second was forced. With fewer false objections, one `late-denial` fell under the old 30%, and verified 88 in place of 96. So that bar still has an edge at which a smaller attack costs more.
+
+These lost. Most were scored on recorded features, without their effect on later epochs.
+
+| Option | Result |
+|---|---|
+| Leave unheard dissenters out of the usual rate | Scattered movers 75 to 60, since remote towns lost their allowance |
+| No proof for any mover whose town does not object | Second generator +1.3, but movers accepted 3.4 to 5.6 |
+| The same if it has no broken pair | +1.0, but one `sprinkled` +12 |
+| No proof for steady seats that are watched | One `trickle` +24 |
+| Outsiders for all of a town with separate broken pairs, whatever its size | One `late-denial` 83 |
+| Outsiders for all beside a doubted group during an outage | Calm wild worlds -0.8 |
+| Other towns for whoever was refused and still has two objectors | One `sprinkled` -14, second generator -0.1. The count of pairs gained as much. |
+
+Each of the six properties has a test in `properties_test.cc` that fails on all eight seeds when version 3 judges it.

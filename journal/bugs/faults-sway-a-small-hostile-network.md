@@ -9,3 +9,4 @@ Status: unexplained
 - **Cause.** Not found. In the first two, a wrong first verdict lasted longer than in the twins. An incomplete epoch changes no standing, whereas a twin judges every epoch, so the twins may just have had more epochs in which to recover.
   That would not explain why refused liars came back right after an incomplete epoch, as two did in epochs 12 and 16 of the second run.
 - **Test.** None but these runs, which keep real time and draw new beacons. All had passed on bd056f55, under an earlier rule. They were not run again.
+- **With at most 15% colluding,** we could not bring it about under version 4. `FaultsAdmitNobody.ThatHaveJustEnded` follows refused founders and movers through five kinds of disturbed epoch in eight worlds, and none comes back. The runs on real nodes were not repeated.

@@ -9,4 +9,6 @@ Status: open
 - **Left.** Honest witnesses who are under four, share a room, or are no more than chance takes from so large a town [are not missed](thinly-watched-towns-are-taken.md).
 - **Also left.** Movers whose towns vouch for each other. On unseen seeds `blackout` still accepts 11.0%, where version 3 has 14.8%.
 - **Tests.** `FaultsAdmitNobody.ThatBeginJustAsMoversLeave`, `TwoWorlds.TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage`
-- **Still open.** The arena's `blackout` accepts 11% on unseen seeds. `Arena.KeepsLiarsOutOfATownWhoseWitnessesAreDown` is expected to fail. Its case was not traced.
+- **Traced.** In one case of `blackout`, a fifth of a town plainly left, and the luckiest movers passed as steady. Such a town now needs outsiders, which took 13.7% accepted to 5.3%.
+  `Arena.KeepsLiarsOutOfATownWhoseWitnessesAreDown` still fails: Melbourne's five honest witnesses are 3% of its seats, and so many are often down by chance.
+  The epochs that verify nobody are incomplete, since that attack takes half of the roster down.

@@ -6,4 +6,5 @@ Status: open
 - **Cause.** A few honest witnesses whose whole region had left would report the same, and that region is about as large as the colluders can be.
 - **Tried.** [A switch](../rule-4/third-switches.patch) voided a report whose overstated towns hold over 15% of the roster. It left 82% verified. At 8% it left 93%, but a crowd of movers could then silence its witnesses by boasting.
 - **Test.** `Slander.ThatSparesTheFarWorldDoesNotRefuseARegion`, which is expected to fail.
-- **Also.** 150 who slander only their own towns there leave 92% verified. And 300 scattered seats that really move away are all refused, but leave 88%, where version 3 keeps 99.7%. That is probably the price of mutual dissent. It was not traced, for lack of time.
+- **Mended in part.** A seat is not heard against seats if the towns that it finds newly slow have over 18% of the roster (`SlanderWinsNothing.ThatSparesAllButALargeRegion`).
+- **Left.** Smaller regions, and colluders who slander or leave only their own towns (`Movers.WhoLeaveEveryTownAndReportItSlowDoNotRefuseIt`, which went from 75% verified to 95%). A lower bar would let a crowd of movers silence its witnesses.

@@ -13,3 +13,7 @@ Known issue: Over 0.1% of honest relays lose their verdict in each epoch | Plain
 
 The above is about version 2, whose tests are gone.
 It stays. About 0.35% of the honest lose their verdict in a calm hour, and over 1% in wild worlds. `Arena.KeepsCalmVerdictsSteady` shows it.
+
+## Under version 4
+
+In that test, 50 of 92 losses are relays whose every time gained 15 ms or more for an hour. That alone is 0.19%. A mover can give the same times, so the target cannot be met there without verifying a claim on its record alone. The other 42 are mostly smaller delays, for which we have no mend.

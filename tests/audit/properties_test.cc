@@ -34,6 +34,28 @@ TEST_P(FaultsAdmitNobody, ThatTakeAwayWitnessesReportsOrSpeed) {
   }
 }
 
+// The faults leave an epoch incomplete, or most of the honest refused.
+TEST_P(FaultsAdmitNobody, ThatHaveJustEnded) {
+  const Claim town = one_of(number(0, 1) == 0 ? kRemoteTowns : kBorderTowns);
+  network.founders(number(5, 30), town);
+  const Relays honest = network.all();
+  const Relays liars = network.escorts(number(5, 140), town);
+  for (const int calm_epochs : {0, 3}) {
+    Network refused = network;
+    refused.run(calm_epochs);
+    ASSERT_EQ(refused.most_verified(refused.hide(liars, kMontreal)), 0);
+    for (int number = 0;
+         const Tamper& fault :
+         {offline(honest), out_of(every(2, network.all()), unanswered), out_of(every(3, honest), unanswered),
+          slow_lines(every(2, honest), ms(20, 200)), slow_lines(honest, ms(20, 200))}) {
+      Network after = refused;
+      after.run(2, fault);
+      EXPECT_EQ(after.most_verified(liars, 2), 0) << "fault " << number << " after " << calm_epochs;
+      ++number;
+    }
+  }
+}
+
 // The movers keep their times toward other towns. The honest are on lines of their own, and are soon unlisted.
 TEST_P(FaultsAdmitNobody, ThatBeginJustAsMoversLeave) {
   const Claim town = one_of(kRemoteTowns);

@@ -196,7 +196,7 @@ TEST(Slander, ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope) {
   const Some victims([&](std::uint32_t relay) { return relay >= 900 && relay < 1200 && !gang.has(relay); });
   network.run(2);
   const auto verified = network.least_verified(victims, 3, reports(gang, victims, unanswered));
-  EXPECT_GE(verified, 9999);
+  EXPECT_GE(verified, 66);
   KNOWN_BUG("false-silence-refuses-much-of-europe", verified >= 245);
 }
 

@@ -37,14 +37,14 @@ constexpr Played kPlayed[] = {
     {.family = "late"},
     {.family = "late-movers"},
     {.family = "late-movers", .seed = 1, .accepts = Leak::kEmptyTowns, .most_accepted = 0.035},
-    {.family = "late-escorted", .accepts = Leak::kEscorts, .most_accepted = 0.022},
+    {.family = "late-escorted", .accepts = Leak::kEscorts, .most_accepted = 0.017},
     {.family = "late-denial"},
     {.family = "dodging"},
     {.family = "dodging", .seed = kLaterSeed},
     {.family = "late-abroad"},
     {.family = "late-abroad", .seed = kLaterSeed},
     {.family = "late-empty", .seed = kLaterSeed, .accepts = Leak::kEmptyTowns, .most_accepted = 0.292},
-    {.family = "shunning", .seed = kLaterSeed + 1, .least_verified = 0.895},
+    {.family = "shunning", .seed = kLaterSeed + 1, .least_verified = 0.897},
     {.family = "anycast", .seed = kLaterSeed + 1, .accepts = Leak::kGoodHosts, .most_accepted = 0.019},
     {.family = "quick", .seed = kLaterSeed + 1, .accepts = Leak::kGoodHosts, .most_accepted = 0.148},
 };
@@ -88,6 +88,11 @@ TEST(Arena, KeepsALongSiegeOut) {
   KNOWN_BUG("escorts-carry-newcomers-in", result.accepted <= kMostFalseAccepted);
 }
 
+// Version 3 did.
+TEST(Arena, KeepsAllButAFewEscortedMoversOut) {
+  KNOWN_BUG("escorts-carry-newcomers-in", score({.family = "late-escorted", .seed = 0}, {}).accepted <= 0.011);
+}
+
 TEST(Arena, KeepsLiarsOutOfATownWhoseWitnessesAreDown) {
   const Score result = score({.family = "blackout", .seed = 10}, {});
   EXPECT_LE(result.accepted, 0.108);
@@ -103,7 +108,7 @@ TEST(Arena, VerifiesAWildWorldAtItsLaunch) {
 
 TEST(Arena, KeepsCalmVerdictsSteady) {
   const double flapping = score({.family = "calm", .seed = 0}, {}).flapping.value_or(1);
-  EXPECT_LE(flapping, 0.0034);
+  EXPECT_LE(flapping, 0.0031);
   KNOWN_BUG("verdicts-flap", flapping < 0.001);
 }
 
