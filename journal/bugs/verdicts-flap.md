@@ -16,4 +16,4 @@ It stays. About 0.35% of the honest lose their verdict in a calm hour, and over 
 
 ## Under version 4
 
-In that test, 50 of 92 losses are relays whose every time gained 15 ms or more for an hour. That alone is 0.19%. A mover can give the same times, so the target cannot be met there without verifying a claim on its record alone. The other 42 are mostly smaller delays, for which we have no mend.
+In that test, 50 of 83 losses are relays whose every time gained 15 ms or more for an hour. That alone is 0.19%. A mover can give the same times, so the target cannot be met there without verifying a claim on its record alone. The other 33 are mostly smaller delays, for which we have no mend.
