@@ -89,8 +89,7 @@ void check_store(const fs::path& folder, LostWrites lost_writes) {
 
 bool was_rolled_back(const fs::path& folder) {
   const auto connection = store::connect(folder, SQLITE_OPEN_READONLY);
-  const FolderStamp stamp(folder / store::kStampFolder, {store::number_at(*connection, store::kStoreId)});
-  return stamp.is_ahead_of(store::counted_commits(*connection));
+  return has_stamp_ahead_of(folder / store::kStampFolder, store::counted_commits(*connection));
 }
 
 // A running node renames the stamp just after it sets the mark, so one look can miss it, or find it ahead.

@@ -35,6 +35,11 @@ void open_and_sync(const fs::path& path, int flags) { expect(fsync(open_path(pat
 
 }  // namespace
 
+bool has_stamp_ahead_of(const fs::path& subfolder, std::uint64_t commits) {
+  return std::ranges::any_of(files_in(subfolder),
+                             [&](const fs::path& file) { return count_in_name_of(file) > commits; });
+}
+
 void FolderStamp::find(std::uint64_t commits) {
   const std::vector<fs::path> files = files_in(subfolder_);
   for (const fs::path& file : files) {
@@ -49,13 +54,6 @@ void FolderStamp::find(std::uint64_t commits) {
     if (stamped > commits || !(fits || is_noted(file, *stamped))) return own_.reset();
     own_ = file;
   }
-}
-
-bool FolderStamp::is_ahead_of(std::uint64_t commits) const {
-  return std::ranges::any_of(files_in(subfolder_), [&](const fs::path& file) {
-    const std::optional<std::uint64_t> stamped = count_in_name_of(file);
-    return stamped > commits && file.filename().native().starts_with(fmt::format("{}-{}-", *stamped, store_.id));
-  });
 }
 
 void FolderStamp::set(std::uint64_t commits) {

@@ -24,6 +24,10 @@ struct StampedStore {
   std::filesystem::path file;
 };
 
+// Whether the folder's store once had more commits. Any id counts, since each move or recovery gives the store a new
+// one.
+bool has_stamp_ahead_of(const std::filesystem::path& subfolder, std::uint64_t commits);
+
 class FolderStamp {
  public:
   FolderStamp(std::filesystem::path subfolder, StampedStore store)
@@ -31,7 +35,6 @@ class FolderStamp {
 
   void find(std::uint64_t commits);  // Looks for the stamp of a store that has made so many.
   bool vouches() const { return own_.has_value(); }
-  bool is_ahead_of(std::uint64_t commits) const;  // Whether any stamp there shows that this store once had more.
 
   // Makes the folder the node's own, if it was not. Only the first call syncs: a stamp that a power cut leaves behind
   // the store is still good. Throws Error.

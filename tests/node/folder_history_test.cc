@@ -244,6 +244,17 @@ TEST_P(FolderHistories, ABackupThatWasWrittenOverItsFolderVotesOnNobodysWord) {
   }
 }
 
+TEST_P(FolderHistories, ABackupIsKnownInItsFolderThoughTheStoreHasHadANewIdSince) {
+  FolderHistory history(network, GetParam());
+  history.move();
+  history.start(Origin::kMoved);
+  history.restore_in_place();
+  history.forget();
+  history.start(Origin::kMoved);
+  EXPECT_EQ(history.votes(), 2U);
+  EXPECT_FALSE(history.has_voted_twice());
+}
+
 TEST_P(FolderHistories, AMoveThatIsKilledAtAnySyncCanStillVote) {
   for (int syncs = 0;; ++syncs) {
     FolderHistory history(network, GetParam());
