@@ -8,3 +8,4 @@ Status: open
 - **Test.** `Slander.ThatSparesTheFarWorldDoesNotRefuseARegion`, which is expected to fail.
 - **Mended in part.** A seat is not heard against seats if the towns that it finds newly slow have over 18% of the roster (`SlanderWinsNothing.ThatSparesAllButALargeRegion`).
 - **Left.** Smaller regions, and colluders who slander or leave only their own towns (`Movers.WhoLeaveEveryTownAndReportItSlowDoNotRefuseIt`, which went from 75% verified to 95%). A lower bar would let a crowd of movers silence its witnesses.
+- **A cost of [another mend](scattered-movers-refuse-their-towns.md).** Four fifths of a remote town can slander the rest and stay verified (`Slander.ByMostOfARemoteTownDoesNotLeaveOnlyThemVerified`).

@@ -252,6 +252,38 @@ TEST(Peering, ThatOneProviderLosesCostsNothingWhereTheNextTownVouches) {
   EXPECT_EQ(network.least_verified(town, 2, between(first_of(town, 20), last_of(town, 60), later_by(20))), 80);
 }
 
+TEST(Peering, ThatIsCutCostsNeitherProviderNorATownThatIsMostOfItsCountry) {
+  Network network(80, {0, 50});
+  network.founders(40, {{'Z', 'A'}, {-262, 296}});
+  const Relays bystanders = network.founders(50, kJohannesburg);
+  const Relays providers = network.founders(50, kJohannesburg);
+  network.run(3);
+  network.run(1, between(first_of(providers, 25), last_of(providers, 25), unanswered));
+  for (const Relays some : {bystanders, providers})
+    KNOWN_BUG("a-cut-between-two-providers-refuses-new-york", network.verified(some) == 50);
+  EXPECT_EQ(network.verified(anybody()), network.size() - 100);
+  EXPECT_EQ(network.least_verified(anybody()), network.size());
+}
+
+TEST(Movers, WhoPaddedTowardTheOnlyHonestWitnessDoNotSilenceItByAFeignedFault) {
+  Network network(50, Network::kTypical);
+  const Relays honest = network.founders(1, kJohannesburg);
+  const Relays movers = network.escorts(10, kJohannesburg);
+  ASSERT_EQ(network.least_verified(movers, 3, between(honest, movers, later_by(5))), 10);
+  EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 2, out_of(movers, later_by(40))), 0);
+}
+
+TEST(Slander, ByMostOfARemoteTownDoesNotLeaveOnlyThemVerified) {
+  Network network(50, Network::kTypical);
+  const Relays honest = network.founders(10, kJohannesburg);
+  const Relays gang = network.escorts(60, kJohannesburg);
+  network.run(3);
+  network.run(2, reports(gang, honest, later_by(100)));
+  KNOWN_BUG("slander-that-spares-the-far-refuses-a-continent",
+            network.verified(gang) == 0 || network.verified(honest) > 0);
+  EXPECT_TRUE(network.subjects[honest.front()].standing.seated);
+}
+
 // They are just over 2,500 km from the town, and their own town's centre is just under.
 TEST(Boasters, AtTheEdgeOfItsRegionDoNotVoidATownsReports) {
   Network network(80, Network::kTypical);
