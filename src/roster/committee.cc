@@ -79,6 +79,25 @@ Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats,
   return seat_from(usual_pool(roster, epoch, seats, beacon), seats, beacon);
 }
 
+Committee draw_committee_under(RuleVersion rules, const Roster& roster, Epoch epoch, std::uint32_t seats,
+                               const Digest& beacon) {
+  const std::size_t least = least_pool(roster);
+  if (seats <= least) return draw_committee(roster, epoch, seats, beacon);
+  const Bitmap replaced = replaced_relays(roster, beacon);
+  std::size_t left = roster.size() - replaced.count();
+  std::vector<const Relay*> relays;
+  for (std::uint32_t index = 0; const Relay& relay : roster) {
+    if (replaced.has(index++)) continue;
+    const bool has_halted = relay.last_report && *relay.last_report + 1 < epoch && relay.last_signal < rules;
+    if (has_halted && left > std::max<std::size_t>(least, 1)) {
+      --left;
+    } else {
+      relays.push_back(&relay);
+    }
+  }
+  return seat_from(pool_of(relays, epoch, seats, beacon), seats, beacon);
+}
+
 std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Roster& roster, Epoch epoch,
                                                    std::uint32_t seats, const Digest& beacon) {
   std::vector<const Relay*> pool = pool_that_knows(version, roster, epoch, beacon);

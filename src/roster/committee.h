@@ -33,6 +33,11 @@ Committee first_committee(const Roster& founders, std::uint32_t seats, const Dig
 // `roster` is that of `epoch`, and must have been final before `beacon` was opened.
 Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon);
 
+// Likewise, from version 4 on. In a small network the pool is topped up further, to fill the seats. That leaves out the
+// replaced (listing.h), and as far as the pool stays safe, those that have stopped for lack of `rules`.
+Committee draw_committee_under(RuleVersion rules, const Roster& roster, Epoch epoch, std::uint32_t seats,
+                               const Digest& beacon);
+
 // Likewise, but only from relays that have signalled that version. Empty if they are too few for a safe pool.
 // A signal may be false, but nodes that have not upgraded then hold no seat, and the honest seats are still a quorum.
 std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Roster& roster, Epoch epoch,

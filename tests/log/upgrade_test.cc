@@ -167,5 +167,43 @@ TEST(Upgrade, SeatsNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment) {
   EXPECT_FALSE(waits_for_the_living({3}));  // That draw is frozen. See NewRules for what nodes do about it.
 }
 
+std::size_t seats_drawn_under(RuleVersion version, const Roster& roster, Epoch epoch) {
+  return RuleBook::released().versions.at(version.value - 1).draw_committee(roster, epoch, 256, {}).size();
+}
+
+Roster reporting_roster() {
+  Roster roster = Upgrading(kNewestRules).chain.context->state.roster;
+  for (Relay& relay : roster) {
+    relay.last_report = Epoch{9};
+    relay.last_signal = kNewestRules;
+  }
+  return roster;
+}
+
+TEST(SmallCommittee, LeavesOutThoseThatHaltedAtTheSwitchWhileThreeQuartersRemain) {
+  Roster roster = reporting_roster();
+  for (std::size_t halted = 1; halted <= 8; ++halted) {
+    roster[halted].last_report = Epoch{5};
+    roster[halted].last_signal = {3};
+    EXPECT_EQ(seats_drawn_under({4}, roster, {10}), std::max<std::size_t>(kRelays - halted, 15));
+    EXPECT_EQ(seats_drawn_under({3}, roster, {10}), kRelays);
+  }
+}
+
+TEST(SmallCommittee, GivesAnOperatorNoSeatsForTheIdsThatItHasReplaced) {
+  Roster roster = reporting_roster();
+  for (std::size_t id = 0; id < 3; ++id) {
+    Relay newest = roster[id];
+    newest.closes = 1;
+    Relay passing = roster[id];
+    passing.closes = 2;
+    passing.unlisted = 0b1;
+    roster[id].unlisted = 0b11;
+    roster.insert(roster.end(), {passing, newest});
+  }
+  EXPECT_EQ(seats_drawn_under({4}, roster, {10}), kRelays);
+  EXPECT_EQ(seats_drawn_under({3}, roster, {10}), kRelays + 6);
+}
+
 }  // namespace
 }  // namespace driftway::testing
