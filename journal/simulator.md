@@ -266,3 +266,8 @@ Now the referee counts each final block's lists by itself, for reports and nonce
 The count needs only lists that differ. The trick shows the harm, a late report that is saved, and
 `Colluders.FListsThatNameALateReportDoNotGetItSaved` plays it with no luck of a seed. Without the bug, seeds 1 to 400 pass.
 The referee does not count the lists for enrolments, evictions or lateness.
+
+## The seeds that end paused
+
+Of seeds 1 to 540, 17 ended paused, and each was traced. None has colluders. In all of them the faults had emptied or restored the disks of over f seats, or moved their keys, before the paused epoch could be sealed. That is [a known issue](bugs/lost-tickets-pause-small-networks.md).
+In 18 other seeds the switch to version 4 gave colluders of over 15% more than f seats. They kept every promise up to there, and when they were played again without it.

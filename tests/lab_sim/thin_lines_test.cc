@@ -1,6 +1,7 @@
 // That nothing gives up on bytes that are on their way, however thin the line. Times are virtual.
 #include "protocol/common/timeouts.h"
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -133,6 +134,32 @@ TEST(ThinLines, RecoverInTimeThoughDealingsAreWithheld) {
   scene.run_to_close(Seconds{600});
   scene.faults.heal();
   EXPECT_TRUE(scene.simulation.run_until([&] { return scene.simulation.all_sealed({1}); }, kTimeToHeal / 2));
+}
+
+Time recovery_from_a_stall(const TrickMix& mix) {
+  Scene scene({.honest_nodes = 9,
+               .honest_relays = 42,
+               .colluding_nodes = 6,
+               .colluding_relays = 7,
+               .seats = 49,
+               .epoch_length = Seconds{3600}},
+              mix);
+  scene.run_epochs(1);
+  for (Machine& node : scene.simulation.machines) {
+    thin(node, scene, kBytesPerMsInAMbit / 8);
+    scene.faults.kill(node, kUntilHealed);
+  }
+  scene.run_to_close(Seconds{600});
+  scene.faults.heal();
+  const Time healed_at = scene.simulation.timeline.now();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.simulation.all_sealed({1}); }, kTimeToHeal));
+  return scene.simulation.timeline.now() - healed_at;
+}
+
+TEST(ThinLines, LoseLittleMoreToWithheldDealingsThanToSilence) {
+  const Time withheld = recovery_from_a_stall({{Trick::kStall, Trick::kNeverDeliver}});
+  EXPECT_LE(withheld, Seconds{41});
+  KNOWN_BUG("withheld-dealings-slow-a-recovery", withheld < 3 * recovery_from_a_stall({{Trick::kStall}}) / 2);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -85,6 +86,23 @@ TEST_F(NewRules, WaitAfterAnOutageInTheLastEpochWhoseSignalsCount) {
   kill_some_that_signalled(6);
   scene.run_epochs(4);
   EXPECT_EQ(scene.record({6}).block.value().header.reports, 14);
+  EXPECT_EQ(scene.state().rules, kOld);
+}
+
+// Three of the pool's 15 are then dead.
+TEST_F(NewRules, WaitAfterASmallerOutageInThatEpoch) {
+  begin_notice(4, 0);
+  scene.run_epochs(4);
+  kill_some_that_signalled(4);
+  scene.run_epochs(2);
+  KNOWN_BUG("going-back-late-seats-the-dead", scene.state().rules == kOld);
+}
+
+TEST_F(NewRules, WaitOnceOverAQuarterOfThePoolHaveDiedInThatEpoch) {
+  begin_notice(4, 0);
+  scene.run_epochs(4);
+  kill_some_that_signalled(5);
+  scene.run_epochs(4);
   EXPECT_EQ(scene.state().rules, kOld);
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "tests/probe/exchange.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace {
@@ -268,6 +269,33 @@ RC_GTEST_PROP(Asker, PausesNeverMakeAnAnsweringPartnerSilentOrSlow, ()) {
     exchange.answers.clear();
   }
   RC_ASSERT(exchange.count(kTrue) + exchange.count(kNotAsked) == 4U);
+}
+
+// The partners ask at the same pace, so the line carries an answer of this node's for each of its questions.
+TEST(ShortWindow, LeavesALargeNodesLineFreeForSomeOfEachPairsTurns) {
+  constexpr Microseconds kForTwoPackets{139};  // At 12 Mbit/s, with their frames.
+  constexpr Milliseconds kLongestQueue{50};
+  const auto hosted = relays_from(0, 120);
+  const auto partners = relays_from(1000, 86);
+  Exchange exchange(plan_for(hosted, partners, kStart, Seconds{11}, made_up_endpoint),
+                    plan_for(partners, hosted, kStart, {}, made_up_endpoint));
+  FineTime free_at;
+  exchange.round_trip = [&](const Probe&) -> std::optional<Nanoseconds> {
+    const Nanoseconds queued = std::max(free_at, exchange.now) - exchange.now;
+    if (queued > kLongestQueue) return std::nullopt;
+    free_at = exchange.now + queued + kForTwoPackets;
+    return Milliseconds{30} + queued;
+  };
+  exchange.run();
+  std::size_t close = 0;
+  for (const RelayResults& relay : exchange.results.value().relays) {
+    close += std::ranges::count_if(relay.round_trips, [](RoundTrip time) {
+      return time.answered() && time.units <= RoundTrip::of(Milliseconds{31}).units;
+    });
+  }
+  EXPECT_GE(close, 12);
+  EXPECT_LE(exchange.count(kSilent), 1);
+  KNOWN_BUG("short-epochs-fill-a-large-nodes-line", close >= 120 * 86 * 95 / 100);
 }
 
 }  // namespace

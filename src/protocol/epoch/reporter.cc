@@ -122,7 +122,7 @@ SteadyTime Reporter::others_have_reported_by() const { return reports_due() + ou
 
 void Reporter::sign(const ProbeResults& results) {
   if (signal_depends_on_other_reports(context_) && !outbox_.due(others_have_reported_by())) {
-    unsigned_ = results;
+    if (!unsigned_) unsigned_ = results;
     return;
   }
   RuleVersion signal = context_.network->rules.newest();

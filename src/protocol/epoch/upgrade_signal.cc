@@ -11,8 +11,8 @@ namespace driftway {
 namespace {
 
 // Colluders can show different reports to different nodes, and each node that takes its signal back alone seats one
-// more of the dead. So the pool counts only from a share that they cannot bring about, unless so many are dead that
-// they could stall the log anyway.
+// more of the dead. So the pool counts only from a share that they cannot bring about, unless over 15% of the
+// honest are dead.
 constexpr int kDeadPercentThatStalls = 25;
 
 constexpr std::uint32_t kEpochsWatched = 6;
