@@ -11,6 +11,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 - [rule-4](rule-4.md): Keep slander, faults and a few bad pairs from deciding for a town.
 - [rule-4-founders](rule-4-founders.md): Refuse more lying founders, and what each way of doing so costs.
+- [rule-4-founders-again](rule-4-founders-again.md): Verify more honest founders, and hear escorted liars apart from the honest.
 - [rule-3](rule-3.md): Judge each pair against its own past.
 - [rule-3-mended](rule-3-mended.md): What the draft of that rule got wrong, and what shipped.
 - [rule-3-last-mends](rule-3-last-mends.md): The mends before the release, what each gains, and what is left.

@@ -7,3 +7,4 @@ Status: open
 - **It used to pass.** The case fell below 95% with [the last mends](../rule-3-last-mends.md), which did not change that loss. The rest is one cohort of about 18, which some draws take to have moved.
   In the harness, which does not round times, the case gives 94.94% without those mends and 95.07% with them.
 - **Why it is no limit.** [Escorted liars](escorts-vouch-for-far-machines.md) can give such reports, but that has not been shown for these two towns.
+- **Tried under version 4.** Pairing dissenters in the next schedule, and a dozen changes to the weight of dissent. [The attempts](../rule-4-founders-again.md) have the figures.

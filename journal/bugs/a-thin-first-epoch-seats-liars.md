@@ -12,3 +12,4 @@ Status: open
 - **Left.** Those 4%, where the world gives 0.7% with no loss. A flood in a town whose honest are all missing is a limit (`TwoWorlds.TheSurvivorsOfATownAtALaunchOrAFlood`).
 - **Tried.** Not letting a good time with such a relay excuse its cohort made it worse, at 8.7%.
 - **Tests.** The one above, and `Launch.ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars`. That one's world accepts 2.0% with the loss and 2.9% without, so it does not isolate the fault.
+- **Tried under version 4.** Three ways to make towns wait for their missing founders. One mends the flood in a remote town, and [is a patch](../rule-4-founders-again.md#what-is-not-yet-in-the-rule).

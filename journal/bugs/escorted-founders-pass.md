@@ -11,3 +11,5 @@ Known issue: Far liars are verified | They are founders, and colluders also have
 ## Under version 4
 
 Five ways to hold escorted founders to more were tried. Each cost about as many of the honest as it refused liars, or more. [The attempts](../rule-4-founders.md) have the figures.
+
+Hearing each party of objectors alone does better, and [is a patch](../rule-4-founders-again.md#what-is-not-yet-in-the-rule). `Founders.WithEscortsCannotBorrowTheProofOfThoseWhomTheyAccuse` shows what it mends.

@@ -1,6 +1,6 @@
 # A preview is wrong for over one join in ten in some wild worlds
 
-Status: unexplained
+Status: open
 
 - **Found by** `Joins.HaveThePreviewedStatusInWildWorlds`: 212 of 240 joins had the previewed status, and 174 the basis. Always saying `verified` gets 204. Other seeds give 91 to 92%.
 - **Cause.** A model sorted the misses. The joiner's provider has a distant carrier, or its town has few witnesses, or a dispute there begins or ends within the hour.
@@ -11,3 +11,4 @@ Status: unexplained
 ## Since the rule weighs a word by the liars that it would take
 
 The test now reaches nine in ten, and demands that. Nothing in `preview` changed, and the margin is thin, so other worlds may still miss.
+Joiners at any place still do: `Joins.AnywhereHaveThePreviewedStatusInWildWorlds` is the expected failure.

@@ -15,7 +15,7 @@ TEST(Founders, WhoFloodAnUnwatchedTownAreRefused) {
 TEST(Founders, WhoCrowdAnUnwatchedTownWaitForADayAtMost) {
   Network network(55, Network::kTypical);
   const Relays crowd = network.founders(220, kJohannesburg);
-  network.run(kOverADay);
+  KNOWN_BUG("an-honest-crowd-is-refused-for-good", network.least_verified(crowd, kOverADay) == 220);
   EXPECT_EQ(network.verified(crowd), 220);
 }
 
@@ -60,6 +60,18 @@ TEST_F(LargeCountry, ProvesItsLargestTownAgainstDissent) {
   const Relays fleet = network.founders(400, kMiami);
   const Tamper routes = between(few, fleet, later_by(70)) + between(orlando, fleet, scaled_to(70));
   EXPECT_EQ(network.least_verified(fleet, 1, routes), 400);
+}
+
+// The liars find the honest as slow as the honest find them, so both are among the objectors and the accused.
+TEST(Founders, WithEscortsCannotBorrowTheProofOfThoseWhomTheyAccuse) {
+  Network network(200, Network::kScattered, kWarsaw);
+  const Relays abroad = network.all();
+  const Relays honest = network.founders(40, kWarsaw);
+  network.escorts(60, kWarsaw);
+  const Relays liars = network.escorts(30, kWarsaw);
+  const Tamper far_host = between(liars, honest, exactly(Milliseconds{35})) + between(liars, abroad, later_by(12));
+  KNOWN_BUG("escorted-founders-pass", network.most_verified(liars, 3, far_host) == 0);
+  EXPECT_EQ(network.verified(honest), 40);
 }
 
 // The next towns have no honest witness, so the liars' friends there are believed.

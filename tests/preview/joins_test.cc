@@ -35,6 +35,12 @@ TEST(Joins, HaveThePreviewedStatusInWildWorlds) {
   EXPECT_GE(10 * counts.same_status, 9 * counts.joins);
 }
 
+TEST(Joins, AnywhereHaveThePreviewedStatusInWildWorlds) {
+  const JoinCounts counts = joins_in("wild", Joiners::kAnywhere, 3);
+  EXPECT_GE(counts.same_status, 106);
+  KNOWN_BUG("previews-miss-in-wild-worlds", 10 * counts.same_status >= 9 * counts.joins);
+}
+
 TEST(Joins, HaveThePreviewedStatusInWildWorldsAfterAPing) {
   const JoinCounts counts = joins_in("wild", Joiners::kUsual, 6, {.pings = true});
   EXPECT_GE(10 * counts.same_status, 9 * counts.joins);

@@ -1,0 +1,9 @@
+# Where a tenth had standing, over half of the honest were contested
+
+Status: fixed
+
+- **Found by a model.** With 900 founders and 8,100 newcomers, 43% were verified, where version 3 verifies 92%.
+- **Cause.** A newcomer that [met few neighbours](a-flood-uses-up-the-honest-witnesses.md) needed the vote of other towns. With so few witnesses, the schedule gave it no partner there.
+- **Fix.** Most of a flood fails, and most of an honest crowd passes. So the neighbours that a newcomer must meet grow with the share of its town's newcomers who fail, up to seven at a third.
+- **Cost.** A few liars in a large honest crowd can pass by meeting only their friends, as under version 3.
+- **Test.** `Newcomers.AreVerifiedThoughTheyAreMostOfEveryTown`
