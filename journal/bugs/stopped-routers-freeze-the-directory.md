@@ -4,6 +4,6 @@ Status: fixed
 
 - **Found by** a model, by reading. Once it had stopped its Tor routers, no ban, move or new key got through until each maintainer gave `--force`.
 - **Cause.** Every later list was compared with the same last edition, and lacked over a tenth of it.
-- **Fix.** A list may lack a tenth for each hour since that edition's, up to 30%. So 15% hold up one edition.
-- **Cost.** A filtered list that keeps 70% is believed after three hours.
+- **Fix.** A list may lack a tenth for each hour since that edition's, up to 20%. So 15% hold up one edition.
+- **Cost.** A filtered list that keeps 80% is believed after two hours.
 - **Test.** `DraftFromTor.ColludersWhoStopTheirRoutersHoldUpOneEditionAndAFilteredListAll`.

@@ -134,15 +134,27 @@ def unsteady_in(twins: Iterable[Verified]) -> set[int]:
     return epochs[0].union(*epochs) - epochs[0].intersection(*epochs)
 
 
-def are_few(errors: set[int], accuracy: Accuracy, unsteady: Set[int]) -> bool:
-    def allowed(relays: set[int], least: int) -> int:
-        return max(least, len(relays) // RELAYS_A_NEW_ERROR)
+def allowed(relays: set[int], least: int) -> int:
+    return max(least, len(relays) // RELAYS_A_NEW_ERROR)
 
+
+def are_few_liars(errors: set[int], accuracy: Accuracy) -> bool:
+    return len(errors & accuracy.liars) <= allowed(accuracy.liars, MOST_LIARS_BEYOND_TWIN)
+
+
+def compare_fault_with_twin(epoch: int, accuracy: Accuracy, twin: Accuracy) -> Finding:
+    """An epoch with a fault may lose the honest, but is held to a whole epoch's bound on liars."""
+    new = accuracy.accepted - twin.accepted
+    story = f"epoch {epoch}: the twin refuses {sorted(new)}"
+    return Finding("no more liars in a fault than without it", epoch, are_few_liars(new, accuracy), story)
+
+
+def are_few(errors: set[int], accuracy: Accuracy, unsteady: Set[int]) -> bool:
     steady = errors - (unsteady - accuracy.liars)
     return (
         len(errors) <= allowed(accuracy.honest, MOST_NEW_ERRORS)
         and len(steady) <= allowed(accuracy.honest, MOST_STEADY_ERRORS)
-        and len(errors & accuracy.liars) <= allowed(accuracy.liars, MOST_LIARS_BEYOND_TWIN)
+        and are_few_liars(errors, accuracy)
     )
 
 
@@ -186,9 +198,7 @@ def check_twin(
         yield Finding("the twin starts as the run does", epoch, unharmed[epoch] == sealed[epoch], story)
     yield from compare_with_twin(calm, later, unharmed, promised, unsteady)
     for epoch in sorted(unharmed.keys() & touched - later.keys()):
-        accepted, most = sealed[epoch].share_accepted(), unharmed[epoch].share_accepted() + MOST_MORE_ACCEPTED
-        story = f"epoch {epoch}: {accepted:.1%} accepted (most {most:.1%})"
-        yield Finding("no more liars in a fault than without it", epoch, accepted <= most, story)
+        yield compare_fault_with_twin(epoch, sealed[epoch], unharmed[epoch])
 
 
 def by_nearest_twin(draws: Iterator[list[Finding]]) -> list[Finding]:

@@ -14,7 +14,7 @@ constexpr std::chrono::hours kOldestSource{27};  // Tor uses a consensus for its
 constexpr std::chrono::hours kMostAhead{1};
 // An Onionoo document that was filtered, as by country, looks whole. Tor loses far fewer than this in an hour.
 constexpr std::size_t kMostLostPercentAnHour = 10;
-constexpr int kMostHoursOfLoss = 3;  // So that no operator can stop all editions by stopping its routers.
+constexpr int kMostHoursOfLoss = 2;  // So that colluders with 15% cannot stop all editions by stopping their routers.
 
 std::string usual_id(const std::string& id) { return tor_fingerprint(id).value_or(id); }
 

@@ -76,7 +76,7 @@ TEST(DraftFromTor, ColludersWhoStopTheirRoutersHoldUpOneEditionAndAFilteredListA
   };
   EXPECT_TRUE(is_doubted(15, 1));
   EXPECT_FALSE(is_doubted(15, 2));
-  EXPECT_TRUE(is_doubted(31, 100));
+  EXPECT_TRUE(is_doubted(21, 100));
 }
 
 TEST(DraftFromCsv, KeepsEveryRelayOfARowWithACellTooManyOrWithStrayQuotes) {

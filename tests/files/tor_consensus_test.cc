@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "files/utc_time.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace {
@@ -57,6 +58,11 @@ TEST(TorConsensus, IsReadInEitherFlavour) {
     EXPECT_THAT(consensus.routers[1], ::testing::FieldsAre("ben", std::string(40, 'F'), parse_addresses("192.0.2.2"),
                                                            ElementsAre("Running"), 0));
   }
+}
+
+TEST(TorConsensus, ThatWasAlteredAfterItsSigningIsRefused) {
+  UNDER_KNOWN_BUG("tors-signatures-are-not-checked");
+  EXPECT_THROW(parse_tor_consensus(changed("Bandwidth=1200", "Bandwidth=999999"), "it"), Error);
 }
 
 TEST(TorConsensus, ThatIsCutAnywhereIsNotTakenForAShorterOne) {

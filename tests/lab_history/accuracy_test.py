@@ -3,7 +3,7 @@
 import unittest
 from collections.abc import Iterable
 
-from accuracy import Finding, by_nearest_twin, compare, compare_with_twin, unsteady_in
+from accuracy import Finding, by_nearest_twin, compare, compare_fault_with_twin, compare_with_twin, unsteady_in
 from results import Accuracies, Accuracy
 
 HONEST, LIARS = set(range(80)), set(range(80, 110))
@@ -134,6 +134,10 @@ class TwinTest(unittest.TestCase):
 
     def test_two_liars_in_one_epoch(self) -> None:
         self.assertEqual(self.broken({5: self.epoch(liars=2)}), {"as without the faults"})
+
+    def test_an_epoch_with_a_fault_may_lose_the_honest_but_not_admit_two_liars(self) -> None:
+        self.assertTrue(compare_fault_with_twin(5, self.epoch(lost=range(196), liars=1), self.epoch()).holds)
+        self.assertFalse(compare_fault_with_twin(5, self.epoch(liars=2), self.epoch()).holds)
 
     def test_three_lost_or_two_liars_for_good(self) -> None:
         for lost, liars in ((range(40, 43), 0), (range(0), 2)):
