@@ -113,7 +113,11 @@ TEST(Newcomers, AreVerifiedThoughTheyAreMostOfEveryTown) {
   const Relays founders = network.all();
   network.run();
   for (const Claim& city : kCities) network.add(200, city);
-  EXPECT_GE(network.least_verified(network.after(founders)), 3990);
+  const Relays joiners = network.after(founders);
+  const auto beside_slow_lines = Network(network).least_verified(joiners, 1, slow_lines(every(4, joiners), 25));
+  EXPECT_GE(beside_slow_lines, 302);
+  KNOWN_BUG("few-witnesses-leave-newcomers-contested", beside_slow_lines >= 2850);
+  EXPECT_GE(network.least_verified(joiners), 3990);
 }
 
 // Relays on one machine in Cologne earn seats, and hand them on to claims that lie ever farther toward Spain.
