@@ -6,3 +6,4 @@ Status: open
 - **Cause.** Each has an honest twin, but verifying is a choice.
 - **Tried.** Nothing yet. The cost of refusing has not been measured.
 - **Test.** Nine tests of `TwoWorlds`
+- **New with [the mend for mistaken claims](mistaken-claims-refuse-a-country-in-a-fault.md).** Movers who always answered their town's only honest witness 9 ms late can feign a fault past it (`Movers.WhoPaddedTowardTheOnlyHonestWitnessDoNotSilenceItByAFeignedFault`).

@@ -266,11 +266,14 @@ TEST(Peering, ThatIsCutCostsNeitherProviderNorATownThatIsMostOfItsCountry) {
 }
 
 TEST(Movers, WhoPaddedTowardTheOnlyHonestWitnessDoNotSilenceItByAFeignedFault) {
-  Network network(50, Network::kTypical);
-  const Relays honest = network.founders(1, kJohannesburg);
-  const Relays movers = network.escorts(10, kJohannesburg);
-  ASSERT_EQ(network.least_verified(movers, 3, between(honest, movers, later_by(5))), 10);
-  EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 2, out_of(movers, later_by(40))), 0);
+  constexpr Claim kBudapest{{'H', 'U'}, {475, 190}};
+  Network network(50);
+  const Relays honest = network.founders(1, kBudapest);
+  const Relays movers = network.escorts(10, kBudapest);
+  ASSERT_EQ(network.least_verified(movers, 3, between(honest, movers, later_by(9))), 10);
+  network.run(2, out_of(network.hide(movers, kNewYork), later_by(40)));
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(movers) == 0);
+  EXPECT_EQ(network.proven(movers), 0);
 }
 
 TEST(Slander, ByMostOfARemoteTownDoesNotLeaveOnlyThemVerified) {
