@@ -122,3 +122,52 @@ The table in docs/accuracy.md moved from seed 4100000 to 4200000. Its usual fami
 
 The restart test's old input is back beside the new, and passes. The outage test has its old demand back, as [an open bug](bugs/an-outage-refuses-the-survivors.md). `requests-fill-the-thinnest-lines` is open again with its old expected failure, and `countries-can-omit-the-true-one` is a limit again.
 `movers-leave-during-an-outage` is open again too, with a case of `blackout`. The arena's `small` and `shunning` have their old bounds back. `late-escorted` and flapping are bounded at 1.7% and 0.312%, and expected failures demand their old bounds. The other statuses stand.
+
+## With the third set of fixes
+
+These are the changes from 6a7f4dfe to 54d52a2c. A model that wrote none of them judged them by reading, and ran no test.
+
+### As strict, or stricter
+
+| Test | Change, and why it is no looser |
+|---|---|
+| The expected failures for junk on a slow line, many providers, slow liars, an older rule's refusal and wild previews | Each is now an assertion on the same input. |
+| `SharedLine.NewAddressesKeepOutTheirLike…`, `AlarmsTest.RefusedLiarsWhoArrive…` | The first asserted that a client is refused, and now asserts that it is not. The second is still exact, with three more alarms. |
+| The arena | `small` must verify 95% again, and `shunning` 89.7%. `late-escorted` may accept 1.7%, and flapping may be 0.312%. Those two are still above version 3's bounds, which are expected failures. |
+| The simulator's `run_trial` and its excuse for a pause | No violation is ignored. A seed whose switch captures the committee is played again on version 3. A pause needs votes that a fault really took. |
+| The history check | An epoch with a fault could accept 10 points more than its twin. It may now accept one more liar, or one in 40, which is less in every run of the campaign. |
+| `Upgrade.SeatsNoDeadInPlace…` | Its expected failure now pins version 3's frozen draw. `NewRules` makes the demand of nodes instead. |
+| `private_tor.py`, `outside/detail_promises.py`, `faults.released`, `lab/alarms`, and the fixtures of `NewRules`, `RefreshTest` and `FollowerTest` | Only set-up and parsing changed. |
+
+Two new tests of `HarmIsInProportion` were eased after they failed. Both hard cases are back as expected failures.
+
+### Looser
+
+The simulator's `LatestWatch` has the bar of a proof in place of half of the seats. That is mostly the same or higher, and slow clocks are no longer excused.
+But with 13 seats among 13 relays, six vouchers now pass where it took seven. With five seats among five or six relays, two pass where it took three.
+
+### Statuses in journal/bugs
+
+| Record | Judgement |
+|---|---|
+| `slow-liars-raise-no-alarm`, now `fixed` | Mended in part. Nine of 20 cases of `trickle` raise an alarm, where eight did. The other 11 are not shown to be beyond any sign. |
+| `many-providers-fill-a-lane`, now `fixed` | Mended for clients only. 200 addresses still hold an `export` for 18 minutes. The record no longer names proof of work, which was not tried. |
+| `junk-uses-up-a-slow-line`, `an-older-rules-refusal-lasts`, now `fixed` | Fair. What is left of the first is very unlikely with 15% colluding, and what is left of the second looks like a caught mover. |
+| `mistaken-claims-refuse-a-country-in-a-fault`, `fixed` | Its fix lets far movers be verified, which is a worse kind of fault. That has an expected failure. |
+| `an-honest-crowd-is-refused-for-good`, `few-witnesses-leave-newcomers-contested`, `bad-routes-refuse-a-fleet-of-founders` | Each mend also lets more liars pass, by its own record. No expected failure was added for those. |
+| `tors-signatures-are-not-checked` | It was called a `limit` with no proof and no attempt. It is now open. |
+| `going-back-late-seats-the-dead`, `previews-miss-in-wild-worlds`, `a-cut-between-two-providers-refuses-new-york` | They were closed too soon, and are open again. |
+
+### Promises
+
+The last four were narrowed with the second set of fixes.
+
+| Promise | Judgement |
+|---|---|
+| A refresh ends within four minutes. | Junk on a slow line can now make it 20. That is a fair price, since it used to fail. |
+| `directory` refuses a source that lacks over a tenth of the relays. | It now believes one that lacks a fifth, two hours after the last edition. So a filtered source can unlist them. |
+| Accuracy | The table moved to other seeds, where version 3 too accepts less on a running network: 1.4%, for 5.0%. It measures a rule with two changes that were then left out. docs/accuracy.md says so, but the README does not. |
+| Recovery | It is whole again: rests no longer delay a returning node. Only the simulator shows that. |
+| `countries` has those that the times leave possible. | An empty list is safe, but `--not-in` then drops all of Iceland. That is rightly [an open bug](bugs/not-in-drops-remote-countries.md). |
+| Epochs offline cost no standing. | 168 in a row now end it, but only where the town is proved, so it can be earned again. That is fair, though neither docs/operating.md nor the changelog tells operators. |
+| A relay with a quarter of its pairs 3.5 ms slower must win its own vote. | Far pairs alone no longer count, which is fair, since its region must find it as quick as ever. But the promise is narrower in a second way: a seventh of those pairs must now be 12 ms slower. |
