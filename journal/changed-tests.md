@@ -121,7 +121,7 @@ The table in docs/accuracy.md moved from seed 4100000 to 4200000. Its usual fami
 ### What was done about that
 
 The restart test's old input is back beside the new, and passes. The outage test has its old demand back, as [an open bug](bugs/an-outage-refuses-the-survivors.md). `requests-fill-the-thinnest-lines` is open again with its old expected failure, and `countries-can-omit-the-true-one` is a limit again.
-`movers-leave-during-an-outage` is open again too, with a case of `blackout`. The arena's `small` and `shunning` have their old bounds back. `late-escorted` and flapping are bounded at 1.7% and 0.312%, and expected failures demand their old bounds. The other statuses stand.
+`movers-leave-during-an-outage` is open again too, with a case of `blackout`. The arena's `small` and `shunning` have their old bounds back. `late-escorted` and flapping are bounded at 1.7% and 0.327%, and expected failures demand their old bounds. The other statuses stand.
 
 ## With the third set of fixes
 

@@ -71,3 +71,7 @@ None was deleted. The last three do little in these worlds, but each closed an a
 | Full blame in a small unwatched town | +8 / +1 |
 | The trial of an anchor's sides | +1 / +1 |
 | One stray against a handful | +1 / -2 |
+
+## Undone
+
+A model that tested these mends got a whole flood verified through each of two, so both were undone: [the main country's](bugs/bad-routes-refuse-a-fleet-of-founders.md), and [the end of a crowd's refusal after a day](bugs/an-honest-crowd-is-refused-for-good.md).

@@ -381,13 +381,10 @@ class Court {
     return std::ssize(towns);
   }
 
-  // No other town watches it, it is most of its country, and it is far too large for so lonely a place. An honest crowd
-  // can do nothing about that, so it counts for a day at most.
+  // No other town watches it, it is most of its country, and it is far too large for so lonely a place.
   bool is_flood(std::uint32_t cohort) {
     const std::int64_t most = std::max<std::int64_t>(kLargeTown, times(evidence_.size(), kCrowd));
-    const auto is_recent = [&](std::uint32_t relay) { return evidence_.standing(relay).misses < kMemory; };
-    if (size_of(cohort) <= most || 2 * std::ranges::count_if(cohorts_.members[cohort], is_recent) < size_of(cohort))
-      return false;
+    if (size_of(cohort) <= most) return false;
     const std::uint32_t first = cohorts_.members[cohort].front();
     const auto is_compatriot = [&](const Subject& other) {
       return other.standing.witness && other.claim.country == evidence_.country(first);
@@ -426,11 +423,10 @@ class Court {
   }
 
   // Where most of a country is disputed, its other towns may only lack the honest witnesses to dissent. So they prove
-  // nothing, unless the disputed are more than can collude, or it is a main country.
+  // nothing, unless the disputed are more than can collude.
   OtherTowns::Heed provers_of(std::uint32_t cohort) {
     return [this, is_outside = outside(cohort)](const Timing& timing) {
-      if (timing.abroad || evidence_.relays[timing.partner].in_main_country) return is_outside(timing);
-      const std::int64_t lead = leads_[evidence_.country(timing.partner)];
+      const std::int64_t lead = timing.abroad ? 0 : leads_[evidence_.country(timing.partner)];
       return lead > 0 && evidence_.may_all_collude(lead) ? 0 : is_outside(timing);
     };
   }

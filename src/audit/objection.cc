@@ -194,10 +194,6 @@ class Objection {
     return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays) + std::ssize(moved.relays) - moved.arrivals;
   }
 
-  bool are_founders(const Group& group) const {
-    return kinds_[group.relays.front()] == Kind::kNew && 2 * group.arrivals <= std::ssize(group.relays);
-  }
-
   // Most neighbours of each of its relays are then honest, so a mover's own pairs give it away.
   bool is_mostly_honest(const Group& group) const {
     return kinds_[group.relays.front()] == Kind::kSteady &&
@@ -373,7 +369,7 @@ class Objection {
       const Share left = ramp(2 * group.arrivals, std::ssize(group.relays));
       return times(2 * kDoubt, left + times(changed - kWhole, kWhole - left));
     }
-    if (are_founders(group)) {
+    if (2 * group.arrivals <= std::ssize(group.relays)) {
       const auto is_untried = [&](std::uint32_t relay) { return evidence_.standing(relay).misses == 0; };
       return times(kFaint, changed) -
              kDoubt * std::ranges::count_if(group.relays, is_untried) / std::ssize(group.relays);
@@ -383,8 +379,7 @@ class Objection {
 
   // Two providers that peer badly make objectors too, and that is presumed. But they answer, their rift is seldom deep,
   // and other towns find them alike. The accused are a sample of the liars, if there are any. A group's size counts
-  // against it only as far as the rift is deep or the objectors are many. It counts for less against founders of
-  // a main country, where crowds are common, and where the towns around would find a host abroad late.
+  // against it only as far as the rift is deep or the objectors are many.
   Share charge_against(Group& group) {
     const auto heed = [&](const Timing& timing) { return hearing_.heed_elsewhere(timing, barred_); };
     const Share changed = share_of(group.changed, std::min(group.kept + kChance, std::ssize(group.accused)));
@@ -405,10 +400,8 @@ class Objection {
     }
     const Share later = word.lag() - theirs.lag();
     const Share proof = ramp(other_towns_.vote_on(group.accused, heed), kBar) / 2;
-    const bool is_common =
-        are_founders(group) && evidence_.relays[group.relays.front()].in_main_country && word.is_timed;
-    return presumption(group, changed) + deep + 3 * silent / 2 + times(2 * crowded / 3, is_common ? kFaint : kWhole) +
-           std::max<Share>(word.lateness, 0) + 2 * later - proof;
+    return presumption(group, changed) + deep + 3 * silent / 2 + 2 * crowded / 3 + std::max<Share>(word.lateness, 0) +
+           2 * later - proof;
   }
 
   // A large group in doubt bars its whole town, which may hold its escorts. Where most of a country is in doubt, its

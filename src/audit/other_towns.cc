@@ -46,8 +46,7 @@ Word OtherTowns::word_on(std::span<const std::uint32_t> relays, const Heed& heed
       shift.add(!is_excused && changes_.is_slower(timing.said, timing) ? kWhole : 0, voice);
     }
   });
-  return {lateness.share(), silence.share(), shift.share(), nearby.share(lateness.share()),
-          lateness.voices >= kFew * kVoice};
+  return {lateness.share(), silence.share(), shift.share(), nearby.share(lateness.share())};
 }
 
 Share OtherTowns::vote_on(std::span<const std::uint32_t> relays, const Heed& heed, Ticks grace) {

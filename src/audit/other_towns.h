@@ -13,14 +13,11 @@ struct Word {
   Share silence = 0;          // Of their region's probes, those that got no answer.
   Share shift = 0;            // Of their kept pairs, those that are slower than they were.
   Share lateness_nearby = 0;  // Within kReachKm, where a far host can hide least.
-  bool is_timed = false;      // Enough of their region has timed them for lateness to show.
 
   Share lag() const { return lateness + shift; }
 
   // Less the shift that colluders can give anybody by stalling.
-  Word unframed() const {
-    return {lateness, silence, ramp(shift - kFramed, kWhole - kFramed), lateness_nearby, is_timed};
-  }
+  Word unframed() const { return {lateness, silence, ramp(shift - kFramed, kWhole - kFramed), lateness_nearby}; }
 };
 
 // Its arguments must outlive it. Only the believed are heard.

@@ -12,11 +12,15 @@ TEST(Founders, WhoFloodAnUnwatchedTownAreRefused) {
   EXPECT_EQ(network.most_verified(network.liars(220, kJohannesburg, kFrankfurt), 6), 0);
 }
 
-TEST(Founders, WhoCrowdAnUnwatchedTownWaitForADayAtMost) {
+TEST(Founders, WhoFloodAnUnwatchedTownGainNothingByWaiting) {
+  Network network(55, Network::kTypical);
+  EXPECT_EQ(network.most_verified(network.liars(220, kJohannesburg, kFrankfurt), kOverADay), 0);
+}
+
+TEST(Founders, WhoCrowdAnUnwatchedTownAreVerified) {
   Network network(55, Network::kTypical);
   const Relays crowd = network.founders(220, kJohannesburg);
   KNOWN_BUG("an-honest-crowd-is-refused-for-good", network.least_verified(crowd, kOverADay) == 220);
-  EXPECT_EQ(network.verified(crowd), 220);
 }
 
 TEST(Founders, WhoCrowdAWatchedTownAreVerified) {
@@ -40,6 +44,7 @@ TEST_F(LargeCountry, KeepsACrowdWhoseRouteToAFewNeighboursIsVeryBad) {
   const Relays few = network.founders(5, kMiami);
   network.founders(60, kMiami);
   const Relays fleet = network.founders(240, kMiami);
+  UNDER_KNOWN_BUG("bad-routes-refuse-a-fleet-of-founders");
   EXPECT_EQ(network.least_verified(fleet, 2, between(few, fleet, later_by(70))), 240);
 }
 
@@ -59,6 +64,7 @@ TEST_F(LargeCountry, ProvesItsLargestTownAgainstDissent) {
   const Relays few = network.founders(20, kMiami);
   const Relays fleet = network.founders(400, kMiami);
   const Tamper routes = between(few, fleet, later_by(70)) + between(orlando, fleet, scaled_to(70));
+  UNDER_KNOWN_BUG("bad-routes-refuse-a-fleet-of-founders");
   EXPECT_EQ(network.least_verified(fleet, 1, routes), 400);
 }
 
