@@ -1,5 +1,7 @@
 #include "cli/restore.h"
 
+#include <thread>
+
 #include <set>
 
 #include "cli/client_options.h"
@@ -13,6 +15,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kSeedsOfRestoredNode = 8;
+constexpr int kTriesForState = 4;
 constexpr int kWaitsForGenesis = 5;  // It has every founder, so it may be megabytes long.
 
 // A file that is not named like a key is passed over if it cannot be read as one.
@@ -66,10 +69,13 @@ SealedFiles files_behind(const Statement& statement, std::span<const std::string
     require(state.hash() == statement.next_state, "its roster is not the one that was sealed");
     files = {std::move(genesis), std::move(state)};
   };
-  for (const client::Problem& problem :
-       client::ask_in_turn(sources, *HttpOptions().transport(), {.run = take, .waits = kWaitsForGenesis})) {
-    tell("passed over {}: {}", problem.source, problem.cause);
+  // A node serves a seal a moment before the state that follows it.
+  std::vector<client::Problem> problems;
+  for (int tried = 0; !files && tried < kTriesForState; ++tried) {
+    std::this_thread::sleep_for(std::chrono::seconds{tried});
+    problems = client::ask_in_turn(sources, *HttpOptions().transport(), {.run = take, .waits = kWaitsForGenesis});
   }
+  for (const client::Problem& problem : problems) tell("passed over {}: {}", problem.source, problem.cause);
   if (!files) throw Error("no source gave the genesis and the roster");
   return std::move(*files);
 }
