@@ -171,3 +171,8 @@ The last four were narrowed with the second set of fixes.
 | `countries` has those that the times leave possible. | An empty list is safe, but `--not-in` then drops all of Iceland. That is rightly [an open bug](bugs/not-in-drops-remote-countries.md). |
 | Epochs offline cost no standing. | 168 in a row now end it, but only where the town is proved, so it can be earned again. That is fair, though neither docs/operating.md nor the changelog tells operators. |
 | A relay with a quarter of its pairs 3.5 ms slower must win its own vote. | Far pairs alone no longer count, which is fair, since its region must find it as quick as ever. But the promise is narrower in a second way: a seventh of those pairs must now be 12 ms slower. |
+
+### What was done about the third set
+
+`LatestWatch` now demands both bars. The records of slow liars and of the mirror's lane are open again, with expected failures. The mends for an honest crowd and for bad routes [were undone](rule-4-founders-again.md#undone), so their three new tests are expected failures.
+With that, the bound on flapping went from 0.312 to 0.327%. It had been 0.34% before this set. The table of accuracy was measured again on the rule as it is. Nobody else has checked these steps.

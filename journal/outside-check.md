@@ -86,3 +86,8 @@ Each part ran once, on cores of its own. Other work ran at idle priority on some
 | `spec/check --deep` | | Passed on 8c80c6f7, with the same models. A model that works on the protocol ran it. |
 
 Meanwhile d50b9929 changed the rule, to mend a wrong verdict that [separate machines](separate-machines.md) had shown. Only the outside check's seed 2 was started on that code, with `liars-lost_disks`, `-bad_disks`, `-slow_disks` and `-wild_clocks`. **Failed:** in `disks`, [one node stayed behind](bugs/a-node-stays-behind-after-a-partition.md) after a partition, which ended that scenario early. The other four scenarios and the four runs passed.
+
+## Parts of the history check on 6a7f4dfe
+
+Six runs, three at a time on four cores of a machine with a load near 200, all failed. Seals took up to 53 s, and three runs never reached their end.
+Three of them were then run one at a time, and sealed within 3 s. Two passed, and [`third-odd_partitions` failed](bugs/faults-sway-a-small-hostile-network.md). `liars-power_cuts`, `liars-recovery` and `third-partitions` were not run again.

@@ -7,3 +7,8 @@ Known issue: Under 95% of the honest are verified | Colluders dispute or ignore 
 - **How it shows.** At worst `denial` verifies 93%, `late-denial` 86%, `empty` 80% and `shunning` 77%. Nothing caps refusal.
 - **Why it is no limit.** For one remote town [no rule can tell](colluders-get-towns-refused.md). But the colluders cannot be all of those who are refused, once they are over 15%.
 - **Test.** `Arena/BuiltIn.IsAsAccurateAsPromisedButForKnownBugs`.
+
+## Through the alarm at a launch
+
+A model had 280 founders in Frankfurt claim Malta, Casablanca, Cairo and Algiers, on routes fitted to real ones. They were refused, but only 92.4% of the honest were verified, against 99.7% without them, and that lasted for all 30 epochs.
+By reading, `raise_alarm` is global, so small cohorts on every continent then need proof. No mend has been tried, and this form has no test of its own.

@@ -9,4 +9,5 @@ Status: unexplained
 - **Cause.** Not found. In the first two, a wrong first verdict lasted longer than in the twins. An incomplete epoch changes no standing, whereas a twin judges every epoch, so the twins may just have had more epochs in which to recover.
   That would not explain why refused liars came back right after an incomplete epoch, as two did in epochs 12 and 16 of the second run.
 - **Test.** None but these runs, which keep real time and draw new beacons. All had passed on bd056f55, under an earlier rule. They were not run again.
-- **With at most 15% colluding,** we could not bring it about under version 4. `FaultsAdmitNobody.ThatHaveJustEnded` follows refused founders and movers through five kinds of disturbed epoch in eight worlds, and none comes back. The runs on real nodes were not repeated.
+- **With at most 15% colluding,** we could not bring it about under version 4. `FaultsAdmitNobody.ThatHaveJustEnded` follows refused founders and movers through five kinds of disturbed epoch in eight worlds, and none comes back.
+- **Again on 6a7f4dfe,** with version 4 and four cores for each run. `third-crashes` and `third-wild_clocks` passed. `third-odd_partitions` failed: six or seven honest relays that its twins verify were refused in epochs 7 and 13, and epoch 5, which had a fault, accepted two liars that they refuse.

@@ -11,3 +11,8 @@ Known issue: Far liars are verified | They are founders or movers, and claim a t
 ## Under version 4
 
 A flood of one lonely town is refused (`Founders.WhoFloodAnUnwatchedTownAreRefused`), and the alarm sounds sooner. Smaller groups still pass, and so does a flood that claims several towns. [The attempts](../rule-4-founders.md) have the figures.
+
+## Empty places that prove a watched town
+
+A model had 1,230 founders in Toronto claim Minneapolis, and 20 each claim six points 300 km around it, on routes fitted to real ones. Version 4 verified all 1,310 far claims on both seeds that were tried, and none without the six points.
+Atlanta from Dallas succeeded on one seed of six. Why the bar on a disputed country's own provers fails there is not known. No mend has been tried, and this form has no test of its own.

@@ -47,7 +47,8 @@ void LatestWatch::check(const Machine& machine, Epoch open) {
   // A quorum has decided the epoch, so it takes more liars or rolled-back disks than 15% of the relays to pass this.
   const std::size_t undecided = context.keys.size() - context.thresholds.quorum();
   const std::size_t reckoned = std::min(context.thresholds.most_faulty(), context.state.roster.size() * 15 / 100);
-  demand(std::cmp_greater(std::ranges::count_if(context.keys, vouched), undecided + reckoned),
+  const auto vouchers = static_cast<std::size_t>(std::ranges::count_if(context.keys, vouched));
+  demand(vouchers > undecided + reckoned && 2 * vouchers >= context.keys.size(),
          "Latest: node {} says that it is caught up, {} ms after epoch {} was sealed without it", machine.host,
          (now - record.sealed_at).count(), open.value);
 }

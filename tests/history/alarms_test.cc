@@ -8,6 +8,7 @@
 #include "geo/latency_model.h"
 #include "geo/places.h"
 #include "lab/alarms/watched_play.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::history {
 namespace {
@@ -175,6 +176,18 @@ TEST_F(AlarmsTest, LiarsWhoTakeOverACountryAFewAtATimeRaiseOne) {
     std::ranges::copy(close(), std::back_inserter(raised));
   }
   EXPECT_THAT(raised, ElementsAre("IS 20 turnover", "IS 40 turnover"));
+}
+
+TEST_F(AlarmsTest, LiarsWhoArriveAFewAtATimeAndStayAMinorityRaiseOne) {
+  add("islander", 40, kReykjavik);
+  for (int epoch = 0; epoch < 6; ++epoch) close();
+  std::vector<std::string> raised;
+  for (int epoch = 0; epoch < 15; ++epoch) {
+    add("liar", 2, kReykjavik);
+    change("liar", [](Host& host) { host = {host.mark, kVienna, true}; });
+    std::ranges::copy(close(), std::back_inserter(raised));
+  }
+  KNOWN_BUG("slow-liars-raise-no-alarm", !raised.empty());
 }
 
 TEST_F(AlarmsTest, ACountryWhoseRelaysChangeTheirPortsRaisesNone) {

@@ -8,6 +8,7 @@
 
 #include "http/message.h"
 #include "http/server/response_writer.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -330,7 +331,7 @@ TEST(SharedLine, AddressesThatAskAgainAtOnceCannotKeepOutOneThatWaitsAsTold) {
   }
 }
 
-// The limit that guarantees.md states: in the later lanes, nothing tells a new address from an auditor until it has
+// In the later lanes, nothing tells a new address from an auditor until it has
 // taken more.
 TEST(SharedLine, NewAddressesKeepOutTheirLikeOnlyUntilTheyHaveTakenMore) {
   for (const auto& [bytes, longest] : {std::pair(kUpdate, 15s), {kBlock, 900s}}) {
@@ -338,7 +339,11 @@ TEST(SharedLine, NewAddressesKeepOutTheirLikeOnlyUntilTheyHaveTakenMore) {
     mirror.add_loops(60, bytes, bytes == kBlock ? 5s : 0s);
     const Mirror::Visit& client = mirror.add({{bytes}, 5s}, 1s);
     mirror.run(longest);
-    EXPECT_EQ(client.refusals > 0, bytes == kBlock);
+    if (bytes == kBlock) {
+      KNOWN_BUG("many-providers-fill-a-lane", client.refusals == 0);
+    } else {
+      EXPECT_EQ(client.refusals, 0);
+    }
     EXPECT_TRUE(client.took);
     std::cout << "served after " << seconds(client.took.value_or(0s)) << " s\n";
   }
