@@ -31,3 +31,13 @@ The larger run had epochs of 60 s, so that it was not short of CPU.
 | 3,000 relays, 16 nodes | The wait | | The same |
 | | Verified | 96.9 to 97.1% | 95.4% |
 | | Accepted | 0.4 to 0.9% | None |
+
+## With the third set, at feac6038
+
+These runs had 9,000 relays on 100 nodes, epochs of 60 s and 25 s of warm-up. Every verdict met its deadline of 60 s, but the waits were not kept.
+
+| Figure | 6fb40cba | With the mends |
+|---|---|---|
+| CPU for the whole run | 2,426 to 2,538 s | 2,633 to 2,734 s |
+| Verified | 97.4 to 97.6% | 96.8 to 96.9% |
+| Accepted | 0.3% | 0.3 to 0.7% |
