@@ -382,7 +382,8 @@ class Objection {
   // against it only as far as the rift is deep or the objectors are many.
   Share charge_against(Group& group) {
     const auto heed = [&](const Timing& timing) { return hearing_.heed_elsewhere(timing, barred_); };
-    const Share changed = share_of(group.changed, std::min(group.kept + kChance, std::ssize(group.accused)));
+    const Share changed =
+        share_of(group.changed, std::min<std::int64_t>(group.kept + kChance, std::ssize(group.accused)));
     const Share silent = share_of(group.silences, std::ssize(group.accused));
     std::ranges::sort(group.accused);
     group.accused.erase(std::ranges::unique(group.accused).begin(), group.accused.end());
