@@ -29,7 +29,9 @@ Plan read_plan(const std::filesystem::path& file) {
   if (given.is_object()) {
     given.emplace("more_addresses", nlohmann::json::array());  // 0.2.0 wrote none.
     given.emplace("loss", LossPlan{});                         // It is written only if there is one.
-    if (given.contains("faults") && given["faults"].is_object()) given["faults"].emplace("mute", false);
+    if (given.contains("faults") && given["faults"].is_object()) {
+      for (const char* newer : {"mute", "lying_seats"}) given["faults"].emplace(newer, false);
+    }
   }
   const auto fail = [&](const std::string& key, std::string_view cause) {
     throw Error("{}: {} {}", file.string(), quoted_text(key), cause);

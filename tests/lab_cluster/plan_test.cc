@@ -49,6 +49,23 @@ TEST_F(PlanFiles, OneOfTheLastReleaseHasNoMuteColluders) {
   EXPECT_FALSE(edited(R"({"faults": {"mute": null}})").faults.mute);
 }
 
+// With every key that 6fb40cba writes and no other, so that no new key can be required of it.
+TEST_F(PlanFiles, OneThatTheLastReleaseWroteIsRead) {
+  write_file_atomically(file, R"(
+    {"addresses": ["127.169.117.1", "127.169.117.2"], "calibration_seconds": 20, "colluders": 0.15,
+    "deadline_seconds": 20, "downloads": 0, "epoch_seconds": 16, "epochs": 10000, "family": "spread", "faults":
+    {"down_seconds": 10.0, "evade": false, "from_epoch": 0, "kill_at": [], "kill_share": 0.1, "mute": false,
+    "stall": false, "stalling_third": false, "two_reports": false, "wrong_clocks": 0.0}, "first_close_ms":
+    1799521876000, "first_port": 7000, "least_verified": 0.3, "lines": {"busy_share": 0.0, "mbit": 100.0,
+    "relays_per_line": 100, "slow_mbit": 10.0, "slow_share": 0.1}, "lone_relays": 0, "lone_seats": 0, "mesh":
+    {"hosts": "", "rtts": ""}, "more_addresses": [], "most_accepted": 0.3, "most_changes": 128, "relays": 240,
+    "seats": 64, "seed": 1, "settings": {"share": "1"}, "spare_addresses": [], "term_epochs": 3, "uneven": false,
+    "warm_up_seconds": 10, "worker_threads": 2})");
+  const Plan plan = read_plan(file);
+  EXPECT_EQ(plan.relays, 240);
+  EXPECT_FALSE(plan.faults.lying_seats);
+}
+
 TEST_F(PlanFiles, AnEditIsTakenAsItStandsOrNamed) {
   const Plan plan = edited(R"({"relays": 60.0, "lines": {"mbit": 5}, "faults": {"kill_at": [1, 0.5]}})");
   EXPECT_EQ(plan.relays, 60);
