@@ -15,6 +15,8 @@ inline std::string in_decimal(std::string digits) {
 }
 
 void add_operator_commands(CLI::App& program);
+// For a command line that did not parse. A `node --recover` in it still counts as the operator's word about the store.
+void note_malformed_recovery(std::span<char* const> words);
 void add_fetch_command(CLI::App& program);
 // For a command line that did not parse. If it sends ids or a torrc to standard output, that must not stay empty.
 void refuse_malformed_fetch(std::span<char* const> words);

@@ -111,6 +111,7 @@ int main(int argc, char** argv) {
     const bool is_malformed = error.get_exit_code() >= std::to_underlying(CLI::ExitCodes::IncorrectConstruction);
     const bool may_be_fetch = program.get_subcommands().empty() || program.get_subcommands()[0]->check_name("fetch");
     if (is_malformed && may_be_fetch) driftway::refuse_malformed_fetch(words);
+    if (is_malformed) driftway::note_malformed_recovery(words);
     return program.exit(error);
   } catch (const std::bad_alloc&) {
     std::fputs("driftway-audit: out of memory. Free some, or raise this process's limit\n", stderr);

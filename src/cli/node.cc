@@ -8,6 +8,7 @@
 #include "cli/bindings.h"
 #include "cli/free_ports.h"
 #include "cli/operator_commands.h"
+#include "cli/owed_recovery.h"
 #include "config/node_files.h"
 #include "node/data_folder.h"
 #include "node/descriptors.h"
@@ -64,9 +65,11 @@ void run_node_command(const NodeOptions& options) {
   outlive_stray_signals();
   log_to_standard_error();
 
-  const NodeConfig config = read_config(options.config);
   // Whatever stops this start, the service's next one must not vote on a snapshot.
+  if (options.recover) owe_recovery(options.config);
+  const NodeConfig config = read_config(options.config);
   if (options.recover) note_recovery(config.data);
+  pass_on_owed_recovery(options.config, config.data);
   // A slip in a key file would otherwise show only after --new has been used up.
   read_keys_of(config);
   for (const RelayConfig& relay : config.relays) {
@@ -82,11 +85,13 @@ void run_node_command(const NodeOptions& options) {
   if (options.prepare_only) {
     allow_many_descriptors();
     trusted_environment(config, origin);
+    forget_owed_recovery(options.config);
     return spdlog::info("the store in {} is ready", config.data.string());
   }
   run_node_until_signalled(config, [&] {
     if (origin == Origin::kNew && !store_exists(config.data)) check_first_start(config);
     Environment environment = trusted_environment(config, origin);
+    forget_owed_recovery(options.config);
     environment.on_ready = tell_systemd_ready;
     return environment;
   });

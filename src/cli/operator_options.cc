@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/doubts.h"
 #include "cli/operator_commands.h"
+#include "cli/owed_recovery.h"
 
 namespace driftway {
 namespace {
@@ -255,6 +256,20 @@ void add_auditing(CLI::App& program) {
 }
 
 }  // namespace
+
+void note_malformed_recovery(std::span<char* const> words) {
+  const auto has = [&](std::string_view word) { return std::ranges::find(words, word) != words.end(); };
+  if (!has("node") || !has("--recover")) return;
+  constexpr std::string_view kJoined = "--config=";
+  std::vector<std::filesystem::path> files;
+  for (std::string_view last; const std::string_view word : words) {
+    if (word.starts_with(kJoined)) files.emplace_back(word.substr(kJoined.size()));
+    if (std::exchange(last, word) == "--config" && !word.starts_with("--")) files.emplace_back(word);
+  }
+  std::erase(files, std::filesystem::path());
+  if (files.empty()) files.push_back(NodeOptions().config);
+  std::ranges::for_each(files, owe_recovery);
+}
 
 void add_operator_commands(CLI::App& program) {
   add_init(program);

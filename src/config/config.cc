@@ -3,6 +3,7 @@
 #include <fmt/ostream.h>
 
 #include <set>
+#include <sstream>
 
 #include "base/loopback.h"
 #include "config/toml_table.h"
@@ -168,6 +169,21 @@ bool is_directory_url(const std::string& setting, const std::optional<PublicKey>
   require(scheme_of(setting) == "http" || scheme_of(setting) == "https", "expected a file, or a URL of http or https");
   require(directory_key.has_value(), "a URL needs the directory key too, which the network's maintainers publish");
   return true;
+}
+
+std::vector<fs::path> data_folders_named_in(const fs::path& file) {
+  std::vector<fs::path> folders;
+  if (!fs::is_regular_file(file)) return folders;  // A pipe can be read only once.
+  std::istringstream lines(read_text_file(file));
+  for (std::string line; std::getline(lines, line);) {
+    try {
+      const toml::table setting = toml::parse(line + "\n");
+      if (setting.contains("data")) folders.push_back(TomlTable(setting, file.string(), {"data"}).path("data"));
+    } catch (const toml::parse_error&) {
+      continue;
+    }
+  }
+  return folders;
 }
 
 NodeConfig read_config(const fs::path& file) {

@@ -59,6 +59,9 @@ bool is_directory_url(const std::string& setting, const std::optional<PublicKey>
 // Paths in the file are relative to its folder. Throws Error, naming the line.
 NodeConfig read_config(const std::filesystem::path& file);
 
+// What any line of the file sets `data` to, however wrong the other lines are. Throws Error if it cannot be read.
+std::vector<std::filesystem::path> data_folders_named_in(const std::filesystem::path& file);
+
 // The text of a file, with comments, that reads back as `config`.
 std::string config_text(const NodeConfig& config);
 
