@@ -14,5 +14,4 @@ Status: open
 | A seventh of every town, with hardly any juries | Three quarters | 39 | 25 | 25 |
 
 - **What is left.** Places without a jury, and networks in which colluders are a quarter of all who have IPv6. A lower bar was not tried: colluders can be three eighths of a jury's pool, and would pass a far address.
-- **Not attempted.** A relay whose IPv4 address is dead [is still silent](broken-ipv6-spoils-ipv4.md), and no test is expected to fail for that. A mend needs a second mark in reports, and must keep a liar from choosing the nearer of two machines for each partner.
 - **Tests.** `SecondAddress.ThatItsJuryPlacesIsNotWithheldOnItsTownsWord` fails without the mend. `SecondAddress.IsNotWithheldOnTheWordOfScatteredColluders` is expected to fail.

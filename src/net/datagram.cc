@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/descriptor.h"
+#include "base/loopback.h"
 #include "net/datagram_stamps.h"
 
 namespace driftway {
@@ -114,6 +115,22 @@ struct Socket {
     awaits_address = true;
   }
 
+  bool send(const Datagram& datagram) const {  // If not, `errno` says why.
+    const ByteView payload = datagram.payload();
+    if (!is_wildcard) {
+      const SocketAddress to = address_of(datagram.remote);
+      return sendto(descriptor, payload.data(), payload.size(), 0, &to.any, sizeof(to)) >= 0;
+    }
+    Envelope envelope{address_of(datagram.remote), {const_cast<std::uint8_t*>(payload.data()), payload.size()}};
+    msghdr header = envelope.header();
+    if (const auto* local = std::get_if<Ipv4>(&datagram.local)) {
+      attach(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = std::bit_cast<in_addr>(*local)});
+    } else {
+      attach(header, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{std::bit_cast<in6_addr>(std::get<Ipv6>(datagram.local))});
+    }
+    return sendmsg(descriptor, &header, 0) >= 0;
+  }
+
   Descriptor descriptor;
   IpAddress ip;
   bool is_wildcard;  // Only then does each packet need its own local address.
@@ -136,21 +153,21 @@ class SystemSockets final : public DatagramSockets {
 
   bool awaits_every_address() const { return std::ranges::all_of(sockets_, &Socket::awaits_address); }
 
+  // A packet counts against its socket's buffer until it has left the machine. One for a dead neighbour waits seconds
+  // for ARP or ND, and one neighbour may hold as much as a socket has room for. So a full socket hands over to a spare,
+  // and a full spare is replaced. The kernel bounds each neighbour's queue, and each device's.
   bool send(const Datagram& datagram) override {
-    const ByteView payload = datagram.payload();
-    const Socket& socket = sockets_[datagram.socket];
-    if (!socket.is_wildcard) {
-      const SocketAddress to = address_of(datagram.remote);
-      return sendto(socket.descriptor, payload.data(), payload.size(), 0, &to.any, sizeof(to)) >= 0;
+    const Socket& own = sockets_[datagram.socket];
+    if (own.send(datagram)) return true;
+    if (errno != EAGAIN) return false;
+    std::optional<Socket>& spare = spares_[own.ip.index()];
+    if (spare && spare->send(datagram)) return true;
+    if (spare && errno != EAGAIN) return false;
+    try {
+      return spare.emplace(Endpoint{wildcard_of(own.ip), 0}).send(datagram);
+    } catch (const std::system_error&) {
+      return false;
     }
-    Envelope envelope{address_of(datagram.remote), {const_cast<std::uint8_t*>(payload.data()), payload.size()}};
-    msghdr header = envelope.header();
-    if (const auto* ip = std::get_if<Ipv4>(&datagram.local)) {
-      attach(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = std::bit_cast<in_addr>(*ip)});
-    } else {
-      attach(header, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{std::bit_cast<in6_addr>(std::get<Ipv6>(datagram.local))});
-    }
-    return sendmsg(socket.descriptor, &header, 0) >= 0;
   }
 
   void receive(FineTime until, Arrivals& arrivals) override {
@@ -220,6 +237,7 @@ class SystemSockets final : public DatagramSockets {
   Descriptor waker_{eventfd(0, EFD_CLOEXEC)};
   FineTime timer_due_;
   std::deque<Socket> sockets_;
+  std::array<std::optional<Socket>, kFamilies> spares_;  // They only send, from any port.
   StampConverter converter_;
   std::array<Envelope, kPacketsPerTurn> envelopes_;
   std::array<decltype(Datagram::bytes), kPacketsPerTurn> payloads_{};

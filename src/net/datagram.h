@@ -40,6 +40,7 @@ class DatagramSockets {
   virtual ~DatagramSockets() = default;
 
   // Never blocks. False if the system refused the packet. One that it took may still be lost in its queues.
+  // Packets that wait there for one destination hold up no other, which may then see another source port.
   virtual bool send(const Datagram& datagram) = 0;
 
   // Waits for packets, `wake` or the time `until`, and replaces `arrivals`. It may return early with none. It takes a

@@ -187,6 +187,10 @@ class Machine:
     def status(self) -> Any:
         return self.get("/v1/status")
 
+    def is_verified(self) -> bool:
+        """Whether all of its relays are."""
+        return {relay["summary"].startswith("verified") for relay in self.get("/v1/relays").get("relays", [])} == {True}
+
     def epoch(self) -> int:
         """The open epoch, or -1 if the node does not answer."""
         return self.status().get("epoch", -1)
