@@ -116,8 +116,7 @@ void run_relaunch(const RelaunchOptions& options) {
   }
   const std::map<std::string, std::string> left_out = remove_unfit(found, directory);
   for (const auto& [id, cause] : left_out) tell("leaving out {:?}: {}", id, cause);
-  const auto witnesses =
-      std::ranges::count_if(found.roster, [](const Relay& each) { return each.standing.has_voice(); });
+  const auto witnesses = std::ranges::count_if(found.roster, [](const Relay& each) { return each.standing.witness; });
   std::string summary = fmt::format(
       "stopped in   epoch {}, with {} seats heard from\ndue to close {}\nlast block   {}\nfounders     {}, leaving out "
       "{}\nwitnesses    {}\n",

@@ -160,7 +160,8 @@ Genesis relaunched(Genesis old, const Salvage& salvaged, const Digest& committee
     if (founder.standing.verified_since) founder.standing.verified_since = Epoch{0};
   }
   old.check();
-  if (std::ranges::none_of(old.founders, [](const Relay& founder) { return founder.standing.has_voice(); })) {
+  // One at a new address still vouches.
+  if (std::ranges::none_of(old.founders, [](const Relay& founder) { return founder.standing.witness; })) {
     throw Error("no founder would be a witness, so no relay could ever be verified. Launch anew, with `genesis`");
   }
   return old;

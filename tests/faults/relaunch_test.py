@@ -192,6 +192,47 @@ class RelaunchTest(NetworkTest):
             node.start("--new")
         promise(until(lambda: survivor.latest() >= 1), "the new network has no verdict")
 
+    def check_directory_of_one_family(self, dropped):
+        nodes = [self.machine(2, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(4)]
+        self.launch(0, epoch_seconds=3)
+        for node in nodes:
+            node.stop()
+            node.directory_rows = [re.sub(dropped, "", row) for row in node.directory_rows]
+        self.publish_directory()
+        self.move_over(nodes, "first")
+        for node in nodes:
+            node.start()
+        promise(until(lambda: all(node.is_verified() for node in nodes)), "not all of them are verified")
+
+    def test_a_directory_of_only_ipv4_keeps_the_witnesses(self):
+        self.check_directory_of_one_family(r" fd00:\S+")
+
+    def test_a_directory_of_only_ipv6_keeps_the_witnesses(self):
+        self.check_directory_of_one_family(r"10\.0\.\S+ ")
+
+    def test_a_node_that_the_directory_lacks_in_its_family_shows_a_later_seal(self):
+        nodes = [self.machine(1, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(4)]
+        witness = nodes[-1]
+        self.launch(0, epoch_seconds=3)
+        for node in nodes:
+            node.stop()
+            run("cp", "-a", node.data, node.folder / "stale")
+            node.start()
+        epoch = need(lambda: max(0, *(node.epoch() for node in nodes)), "an answer")
+        need(lambda: witness.epoch() > epoch + 2, "seals that the copies lack")
+        for node in nodes:
+            node.directory_rows = [re.sub(r" fd00:\S+", "", row) for row in node.directory_rows]
+            node.data = node.folder / "stale"
+        for node in nodes[:-1]:
+            node.stop()
+        self.publish_directory()
+        with witness.inside():
+            run("ip", "address", "del", "10.0.4.1/16", "dev", "eth0")
+        done = self.relaunch([node.data for node in nodes])
+        promise(
+            done.returncode == 1 and re.search(r"fd00:4::1.* shows that epoch \d+ is final", done.stderr), done.stderr
+        )
+
     def move_over(self, nodes, name):
         """Relaunches them, and returns the old genesis."""
         for node in nodes:
