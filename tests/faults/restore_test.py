@@ -13,6 +13,20 @@ from known_bugs import promise
 from network import PROGRAM, NetworkTest, attempt, need, run, until
 
 
+def mirror_of(answer):
+    """Serves the status and body that `answer` gives for each path, and returns its address."""
+
+    class Mirror(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            status, body = answer(self.path)
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(body)
+
+    threading.Thread(target=http.server.HTTPServer(("10.0.0.1", 8000), Mirror).serve_forever, daemon=True).start()
+    return "10.0.0.1:8000"
+
+
 class RestoreTest(NetworkTest):
     def restore(self, node, *options):
         node.config.unlink()
@@ -54,23 +68,31 @@ class RestoreTest(NetworkTest):
         need(lambda: bytes.fromhex(new_key) in other.request(f"/v1/epochs/{other.epoch()}/state")[1], "the new key")
         node.stop(signal.SIGKILL)
 
-        class StaleMirror(http.server.BaseHTTPRequestHandler):
-            def do_GET(self):
-                is_held = re.search(r"genesis|handovers|/(held|latest|0)/|/1/state", self.path)
-                status, body = other.request(re.sub("held|latest", "0", self.path)) if is_held else (404, b"")
-                self.send_response(status)
-                self.end_headers()
-                self.wfile.write(body)
+        def stale(path):
+            is_held = re.search(r"genesis|handovers|/(held|latest|0)/|/1/state", path)
+            return other.request(re.sub("held|latest", "0", path)) if is_held else (404, b"")
 
-        stale = http.server.HTTPServer(("10.0.0.1", 8000), StaleMirror)
-        threading.Thread(target=stale.serve_forever, daemon=True).start()
-        relays = self.restore(node, "--from", "10.0.0.1:8000", other.url)["relay"]
+        relays = self.restore(node, "--from", mirror_of(stale), other.url)["relay"]
         self.assertEqual(
             {each["key"]: each["leaving"] for each in relays}, {"keys/second": False, "keys/n4r0.key": True}
         )
         shutil.rmtree(node.data)
         node.start("--recover")
         promise(until(lambda: node.status().get("voting")), "its seat does not vote")
+
+    def test_a_machine_is_rebuilt_between_a_seal_and_the_state_that_follows_it(self):
+        other, *_, node = self.launch(4, epoch_seconds=3)
+        node.stop(signal.SIGKILL)
+        refusals = []
+
+        def just_after_a_seal(path):
+            if not path.endswith("/state") or len(refusals) == 2:
+                return other.request(path)
+            refusals.append(other.request("/v1/epochs/1000000/state"))
+            return refusals[-1]
+
+        relays = self.restore(node, "--from", mirror_of(just_after_a_seal))["relay"]
+        self.assertEqual(([relay["id"] for relay in relays], len(refusals)), (["n4r0"], 2))
 
     def test_a_change_of_key_that_was_under_way_is_restored(self):
         other, *_, node = self.launch(4, epoch_seconds=3)
