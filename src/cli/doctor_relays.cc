@@ -59,8 +59,8 @@ class RelayChecks {
                     to_string(relay.description.addresses));
     }
     if (entry.description != relay.description) {
-      return result(Mark::kWarn, "the directory lists it only at {}, so its other address is not used",
-                    to_string(entry.description.addresses));
+      return result(Mark::kWarn, "the directory lists it at {}, so of the addresses in its settings only {} is used",
+                    to_string(row->second.addresses), to_string(entry.description.addresses));
     }
     if (row->second.addresses != entry.description.addresses) {
       return result(Mark::kWarn, "the directory lists it at {}. Give `address` both, or clients are offered only one",

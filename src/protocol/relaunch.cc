@@ -5,6 +5,7 @@
 #include "protocol/common/items.h"
 #include "protocol/epoch/journal.h"
 #include "protocol/moved_keys.h"
+#include "roster/listed_part.h"
 
 namespace driftway {
 namespace {
@@ -122,15 +123,9 @@ Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const O
 std::map<std::string, std::string> remove_unfit(Salvage& salvaged, const Directory& directory) {
   std::map<std::string, std::string> causes;
   for (Relay& relay : salvaged.roster) {
-    // If the directory has dropped one of its addresses, its node would have enrolled the other, but for the stall.
-    Addresses& addresses = relay.entry.description.addresses;
-    if (const auto row = directory.by_id.find(relay.id()); row != directory.by_id.end()) {
-      const auto& [key, listed] = row->second;
-      if (key == relay.entry.key && listed != addresses && is_part_of(listed, addresses)) {
-        addresses = listed;
-        relay.standing = relay.standing.at_new_address();
-      }
-    }
+    // If the directory lacks one of its addresses, its node would have enrolled the other, but for the stall.
+    const Description listed = listed_part(relay.entry.description, relay.entry.key, directory);
+    if (std::exchange(relay.entry.description, listed) != listed) relay.standing = relay.standing.at_new_address();
     try {
       require(directory.lists(relay.entry), "the directory does not list it with its key and address");
       relay.entry.check();

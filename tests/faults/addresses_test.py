@@ -134,6 +134,23 @@ class AddressesTest(NetworkTest):
         loser.add_address("fd00:1::1")
         promise(until(lambda: summary() == "verified"), "the address is not used again")
 
+    def test_a_relay_goes_on_at_one_address_when_the_directory_replaces_the_other(self):
+        def is_offered_only_at(node, address):
+            verdict = nodes[0].request("/v1/epochs/latest/verdict.csv")[1].decode()
+            return any(
+                row.startswith(f"{node.name}r0,") and f",{address}," in row and ",verified," in row
+                for row in verdict.splitlines()
+            )
+
+        nodes = [self.machine(1, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(6)]
+        self.launch(0, epoch_seconds=3)
+        for node, old, new in [(nodes[4], "10.0.5.1", "10.0.55.1"), (nodes[5], "fd00:6::1", "fd00:66::1")]:
+            node.directory_rows = [row.replace(old, new) for row in node.directory_rows]
+        self.publish_directory()
+        promise(until(lambda: is_offered_only_at(nodes[5], "10.0.6.1")), "a new IPv6 address unlists the relay")
+        promise(until(lambda: is_offered_only_at(nodes[4], "fd00:5::1")), "a new IPv4 address unlists the relay")
+        self.assertRegex(nodes[5].tool("doctor").stdout, "warn .*fd00:66::1, so .* only 10.0.6.1 is used")
+
     def change_ports(self, ports):
         for _ in ports:
             self.machine()

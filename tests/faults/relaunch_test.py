@@ -192,6 +192,16 @@ class RelaunchTest(NetworkTest):
             node.start("--new")
         promise(until(lambda: survivor.latest() >= 1), "the new network has no verdict")
 
+    def test_a_relay_whose_second_address_the_directory_replaced_in_the_stall_is_kept(self):
+        nodes = [self.machine(1, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(4)]
+        self.launch(0, epoch_seconds=3)
+        for node in nodes:
+            node.stop()
+        nodes[0].directory_rows = [row.replace("fd00:1::1", "fd00:11::1") for row in nodes[0].directory_rows]
+        self.publish_directory()
+        done = self.relaunch([node.data for node in nodes])
+        promise("founders     4, leaving out 0" in done.stdout, done.stdout + done.stderr)
+
     def check_directory_of_one_family(self, dropped):
         nodes = [self.machine(2, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(4)]
         self.launch(0, epoch_seconds=3)
