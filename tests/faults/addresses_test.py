@@ -1,5 +1,7 @@
 """A quorum that is up and can talk seals, however its nodes are addressed."""
 
+import re
+import shutil
 import time
 import unittest
 
@@ -150,6 +152,21 @@ class AddressesTest(NetworkTest):
         promise(until(lambda: is_offered_only_at(nodes[5], "10.0.6.1")), "a new IPv6 address unlists the relay")
         promise(until(lambda: is_offered_only_at(nodes[4], "fd00:5::1")), "a new IPv4 address unlists the relay")
         self.assertRegex(nodes[5].tool("doctor").stdout, "warn .*fd00:66::1, so .* only 10.0.6.1 is used")
+
+    def test_relays_that_queue_to_give_up_an_address_stay_listed_and_one_that_does_not_ask_is_not(self):
+        provider, silent, *others = [self.machine(relays, ["10.0.{k}.1 fd00:{k}::1"]) for relays in (6, 1, 12, 12, 12)]
+        self.launch(0, "--seats", 7, "--most-changes", 1, epoch_seconds=4)
+        silent.edit("directory.csv", "old.csv")
+        shutil.copy(silent.folder / "directory.csv", silent.folder / "old.csv")
+        silent.stop()
+        silent.start()
+        for node in (provider, silent):
+            node.directory_rows = [row.split()[0] for row in node.directory_rows]
+        self.publish_directory()
+        first = others[0].epoch()
+        need(lambda: others[0].latest() >= first + 7, "a turn for each")
+        verdicts = "".join(others[0].request(f"/v1/epochs/{first + n}/verdict.csv")[1].decode() for n in range(7))
+        self.assertEqual(set(re.findall(r"(?m)^(\w+),.*unlisted", verdicts)), {"n2r0"})
 
     def change_ports(self, ports):
         for _ in ports:

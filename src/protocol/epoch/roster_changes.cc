@@ -216,6 +216,21 @@ std::vector<const Part*> RosterChanges::queued() const {
   return queue;
 }
 
+Bitmap RosterChanges::relays_queued_for_one_address() const {
+  const Directory& directory = *local_.directory;
+  Bitmap queued;
+  for (const std::uint32_t slot : pool_.held(kChanges).members()) {
+    const auto change = body_of<Change>(pool_.find(kChanges, slot)->bytes);
+    const auto* enrolment = std::get_if<Enrolment>(&change.request);
+    const std::optional<RelayIndex> relay = find_relay(context_.state.roster, change.id());
+    if (!relay || enrolment == nullptr || !directory.lists(enrolment->entry)) continue;
+    Entry kept = context_.state.roster[relay->value].entry;
+    kept.description = listed_part(kept.description, kept.key, directory);
+    if (directory.lists(kept)) queued.add(relay->value);
+  }
+  return queued;
+}
+
 Bitmap RosterChanges::name_in(List& list) const {
   Bitmap relays;
   Bitmap joins;

@@ -25,6 +25,10 @@ class RosterChanges {
   // In this member's list. Returns the slots of the changes that it then vouches for.
   virtual Bitmap name_in(List& list) const;
 
+  // The relays that the directory has at one of their addresses, and that wait only for room in a block to give up or
+  // replace the other. They count as listed: a provider's outage can queue more of them than many blocks hold.
+  Bitmap relays_queued_for_one_address() const;
+
   std::map<PublicKey, std::string> describe_leaving() const;  // See NodeView::leaving.
 
   // Carries the places of those that the final block left waiting into the next epoch.
