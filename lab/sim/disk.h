@@ -11,6 +11,7 @@ class Disk final : public Store {
     const auto found = values_.find(key);
     return found == values_.end() ? std::nullopt : std::optional(*found->second);
   }
+  std::size_t bases_of(const Key& key) const override { return key.table == Table::kState ? bases_of_a_state : 0; }
   bool has(Table table, Epoch epoch) const { return values_.contains({table, epoch}); }
   std::size_t count(Table table) const {
     return std::ranges::count(values_, table, [](const auto& value) { return value.first.table; });
@@ -25,6 +26,8 @@ class Disk final : public Store {
       }
     }
   }
+
+  std::size_t bases_of_a_state = 0;  // As if it stored differences.
 
  private:
   // Every node stores the same blocks and states, and a large network would not fit in memory with a copy for each.

@@ -34,7 +34,7 @@ HttpResponse refresh_file(const Call& call) {
   if (call.epoch() != call.view.last_complete) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "only the last complete epoch has refresh files");
   }
-  return call.sealed_resource(fmt::format("refresh/{}", step->name), [&](Epoch epoch) {
+  const auto render = [&](Epoch epoch) {
     try {
       const std::optional<client::RefreshFile> file = call.sources.refresh_files->make(call.sources, epoch, *step);
       if (!file) throw NotReady(call.sources.refresh_files->order_catching_up(call.sources, call.request.wake), false);
@@ -42,7 +42,9 @@ HttpResponse refresh_file(const Call& call) {
     } catch (const client::TableNotKept&) {
       call.missing(epoch, "verdict");
     }
-  });
+  };
+  return call.sealed_resource(fmt::format("refresh/{}", step->name), render,
+                              step->is_whole ? 0 : call.sources.refresh_files->revision());
 }
 
 HttpResponse sealed_statement(const Call& call) {

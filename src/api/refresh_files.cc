@@ -39,7 +39,29 @@ std::shared_ptr<const Worker::Job> RefreshFiles::order_catching_up(const ApiSour
   return worker_.order("ledger", plan, std::move(wake));
 }
 
-bool RefreshFiles::catch_up(const ApiSources& sources) { return catch_up(sources.archive, sources.view); }
+bool RefreshFiles::catch_up(const ApiSources& sources) {
+  return catch_up(sources.archive, sources.view) || lengthen(sources);
+}
+
+bool RefreshFiles::lengthen(const ApiSources& sources) {
+  const std::scoped_lock lock(mutex_);
+  const std::optional<Epoch> last_complete = sources.view()->last_complete;
+  if (!ledger_ || !last_complete) return false;
+  if (!longer_) {
+    if (lengthened_from_ == ledger_->first() || !ledger_->could_begin_earlier(sources.archive)) return false;
+    lengthened_from_ = ledger_->first();
+    longer_.emplace();
+  }
+  longer_->advance(sources.archive, *last_complete);
+  if (!longer_->is_at(*last_complete)) return true;
+  if (longer_->first() < ledger_->first()) {
+    ledger_.swap(longer_);
+    has_changed_ = true;
+    ++revision_;
+  }
+  longer_.reset();
+  return false;
+}
 
 bool RefreshFiles::catch_up(const Archive& archive, const std::function<std::shared_ptr<const NodeView>()>& view) {
   const std::scoped_lock lock(mutex_);

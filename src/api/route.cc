@@ -77,7 +77,8 @@ std::shared_ptr<const Worker::Job> Call::order(const std::string& name,
   return sources.worker->order(name, rationed, request.wake);
 }
 
-HttpResponse Call::sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const {
+HttpResponse Call::sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render,
+                                   std::uint32_t revision) const {
   const Epoch asked = epoch();
   const std::string path = fmt::format("/v1/epochs/{}/{}", asked.value, name);
   const auto render_with_headers = [&] {
@@ -88,7 +89,8 @@ HttpResponse Call::sealed_resource(std::string_view name, const std::function<Ht
     rendered.headers.set("Driftway-Closed-At-Ms", std::to_string(statement.closed_at.time_since_epoch().count()));
     return brief(std::move(rendered));
   };
-  return cached(path, asked == view.last_complete && !name.contains('?'), std::cref(render_with_headers));
+  return cached(fmt::format("{}#{}", path, revision), asked == view.last_complete && !name.contains('?'),
+                std::cref(render_with_headers));
 }
 
 HttpResponse Call::brief(HttpResponse response) const {

@@ -51,7 +51,9 @@ struct Call {
 
   // Answers with something that is fixed once the request's epoch is sealed, rendering it only if it is not cached.
   // There is no end to the queries that `name` may end in, so one that has a query is rationed as old epochs are.
-  HttpResponse sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const;
+  // Another `revision` is rendered anew.
+  HttpResponse sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render,
+                               std::uint32_t revision = 0) const;
 
   // Sets Cache-Control. Nothing is cached for long, since a relaunch gives every URL to another network.
   HttpResponse brief(HttpResponse response) const;

@@ -63,6 +63,12 @@ bool is_genesis_file(const fs::path& path) try {
   return false;
 }
 
+// Such a state can show no rollback. Only the later network takes its place, or two that shared the file would keep
+// wiping out each other's record.
+bool was_relaunched(const Checkpoint& saved, const Checkpoint& given) {
+  return saved.network != given.network && saved.in_office_at < given.in_office_at;
+}
+
 void require_current(const Client& client, WallTime now, std::string_view doubt) {
   if (client.is_current(now)) return;
   throw Failure(Cause::kNoVerdict,
@@ -115,7 +121,13 @@ bool ClientFiles::has_other_checkpoint() const {
 void ClientFiles::resume(Client& client, WallTime now) {
   doubt_.clear();
   try {
-    if (fs::exists(state_)) client.resume(read_client_file(state_), now);
+    if (fs::exists(state_)) {
+      Client saved = read_client_file(state_);
+      if (start_ && was_relaunched(saved.checkpoint(), *start_)) {
+        return notice_(fmt::format("going on without {}, which is of an earlier network", state_.string()));
+      }
+      client.resume(std::move(saved), now);
+    }
   } catch (const std::runtime_error& cause) {
     if (is_disposable_) return notice_(fmt::format("going on without {}: {}", state_.string(), cause.what()));
     if (!is_default_) throw;

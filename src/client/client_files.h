@@ -17,7 +17,7 @@ using Notice = std::function<void(const std::string&)>;  // Takes what a user sh
 class ClientFiles {
  public:
   // Either path may be empty. With no `state`, one in the user's state folder is kept if `keeps_default`.
-  // A state that `is_disposable` is replaced if it is damaged or does not go with the checkpoint, as after a relaunch.
+  // A state that `is_disposable` is replaced if it is damaged or does not go with the checkpoint.
   ClientFiles(std::filesystem::path checkpoint, std::filesystem::path state, bool keeps_default, Notice notice,
               bool is_disposable = false)
       : checkpoint_(std::move(checkpoint)),

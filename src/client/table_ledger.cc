@@ -55,6 +55,15 @@ Bytes TableLedger::saved() const {
   return writer.take();
 }
 
+bool TableLedger::could_begin_earlier(const Archive& archive) const try {
+  if (table_.empty() || record_.first <= epochs_before(record_.last, kMostEpochsReadBack)) return false;
+  const Epoch before = record_.first - 1;
+  const std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, before);
+  return seal && (!seal->statement.complete || archive.get({Table::kVerdict, before}));
+} catch (const Error&) {
+  return false;  // As in `advance`.
+}
+
 void TableLedger::advance(const Archive& archive, Epoch latest) {
   const Epoch earliest = epochs_before(latest, kMostEpochsReadBack);
   bool follows = !table_.empty() && record_.last < latest && record_.last + 1 >= earliest;

@@ -21,6 +21,11 @@ class TableLedger {
 
   bool is_at(Epoch epoch) const { return !table_.empty() && record_.last == epoch; }
 
+  Epoch first() const { return record_.first; }
+
+  // Whether the archive now has the epoch before its first, as when the node has fetched those that it skipped.
+  bool could_begin_earlier(const Archive& archive) const;
+
   // Reads one more table on the way to that of `latest`. Throws TableNotKept if the archive lacks that one.
   void advance(const Archive& archive, Epoch latest);
 

@@ -81,6 +81,9 @@ class Archive {
   // Throws Error if the value is damaged.
   virtual std::optional<Bytes> get(const Key& key) const = 0;
 
+  // How many other values `get` must unpack first, if this one is stored as its difference from them.
+  virtual std::size_t bases_of(const Key& /*key*/) const { return 0; }
+
   template <typename Value>
   std::optional<Value> load(Table table, Epoch epoch = {}) const {
     const std::optional<Bytes> bytes = get({table, epoch});

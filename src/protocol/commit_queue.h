@@ -26,6 +26,7 @@ class CommitQueue final : public Archive {
   explicit CommitQueue(const Archive& store) : store_(store) {}
 
   std::optional<Bytes> get(const Key& key) const override;
+  std::size_t bases_of(const Key& key) const override { return is_unsynced(key) ? 0 : store_.bases_of(key); }
   bool is_unsynced(const Key& key) const { return newest(key) != nullptr; }
 
   // Takes a step's writes, sends and closes, and returns its number. Its other effects need not wait.

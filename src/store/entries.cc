@@ -36,19 +36,25 @@ Query& bind_key(Query& query, const Key& key) {
   return query.bind(static_cast<std::int64_t>(key.table)).bind(key.epoch.value).bind(key.slot);
 }
 
+// With their rows, the nearest first. Throws Invalid.
+std::vector<std::pair<Key, std::int64_t>> bases_under(Connection& connection, const Key& key, ByteView stored) {
+  std::vector<std::pair<Key, std::int64_t>> bases;
+  for (std::optional<Epoch> later = base_of(stored); later;) {
+    const Key base{key.table, *later};
+    Query find(connection, "SELECT rowid FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)");
+    require(base > (bases.empty() ? key : bases.back().first) && bind_key(find, base).next_row(),
+            "the value that it rests on is missing");
+    bases.emplace_back(base, find.number(0));
+    later = base_of(connection.first_bytes(find.number(0), kStoredHeadBytes));
+  }
+  return bases;
+}
+
 // The query that found `stored` is still open, so its bases are read from the same snapshot. They may be marked as
 // erased.
 Bytes checked_value(Connection& connection, const Key& key, ByteView stored, std::uint8_t format) {
   try {
-    std::vector<std::pair<Key, std::int64_t>> bases;  // With their rows.
-    for (std::optional<Epoch> later = base_of(stored); later;) {
-      const Key base{key.table, *later};
-      Query find(connection, "SELECT rowid FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)");
-      require(base > (bases.empty() ? key : bases.back().first) && bind_key(find, base).next_row(),
-              "the value that it rests on is missing");
-      bases.emplace_back(base, find.number(0));
-      later = base_of(connection.first_bytes(find.number(0), kStoredHeadBytes));
-    }
+    const auto bases = bases_under(connection, key, stored);
     if (bases.empty()) return unpack_value(key, stored, format);
     Bytes value;
     for (const auto& [base, row] : std::views::reverse(bases)) {
@@ -120,6 +126,13 @@ std::optional<Bytes> value_of(Connection& connection, const Key& key, std::uint8
   Query find(connection, kGet);
   if (!bind_key(find, key).next_row()) return std::nullopt;
   return checked_value(connection, key, find.bytes(0), format);
+}
+
+std::size_t count_bases(Connection& connection, const Key& key) try {
+  Query find(connection, kGet);
+  return bind_key(find, key).next_row() ? bases_under(connection, key, find.bytes(0)).size() : 0;
+} catch (const Invalid& cause) {
+  connection.damaged(cause.what());
 }
 
 void write_all(Connection& connection, std::span<const Write> writes) {

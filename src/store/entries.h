@@ -13,6 +13,7 @@ std::unique_ptr<sqlite::Connection> connect(const std::filesystem::path& folder,
                                             std::uint8_t format = kFormatVersion);
 
 std::optional<Bytes> value_of(sqlite::Connection& connection, const Key& key, std::uint8_t format = kFormatVersion);
+std::size_t count_bases(sqlite::Connection& connection, const Key& key);  // As Archive::bases_of.
 std::optional<Epoch> epoch_of_newest_state(sqlite::Connection& connection);
 
 // Inside a transaction. An erased value keeps its space until delete_erased.

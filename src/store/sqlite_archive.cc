@@ -19,17 +19,19 @@ class SqliteArchive : public Archive {
     idle_.push_back(store::connect(folder_, SQLITE_OPEN_READONLY, format_));
   }
 
-  std::optional<Bytes> get(const Key& key) const override {
+  std::optional<Bytes> get(const Key& key) const override { return store::value_of(*lend(), key, format_); }
+  std::size_t bases_of(const Key& key) const override { return store::count_bases(*lend(), key); }
+
+ private:
+  std::shared_ptr<Connection> lend() const {
     const auto give_back = [this](Connection* connection) {
       const std::lock_guard lock(mutex_);
       idle_.emplace_back(connection);
       returned_.notify_one();
     };
-    const std::unique_ptr<Connection, decltype(give_back)> connection(borrow().release(), give_back);
-    return store::value_of(*connection, key, format_);
+    return {borrow().release(), give_back};
   }
 
- private:
   std::unique_ptr<Connection> borrow() const {
     std::unique_lock lock(mutex_);
     try {

@@ -83,6 +83,7 @@ class SqliteStore final : public Store {
   }
 
   std::optional<Bytes> get(const Key& key) const override { return readers_->get(key); }
+  std::size_t bases_of(const Key& key) const override { return readers_->bases_of(key); }
 
   void commit(std::span<const Write> writes) override {
     if (log_pages_ >= kMostLogPages) compact();

@@ -120,6 +120,27 @@ TEST_F(RefreshFilesTest, NoneReachesPastATableThatIsMissingOrDamaged) {
   EXPECT_EQ(api.value().answer({.target = "/v1/epochs/latest/refresh/1"}).status, HttpStatus::kNotFound);
 }
 
+TEST_F(RefreshFilesTest, TheyReachBackAgainOnceSkippedEpochsHaveBeenFetched) {
+  const auto keep_up = [&] {
+    int looks = 0;
+    while (sources.refresh_files->catch_up(sources)) ASSERT_LT(++looks, 100);
+  };
+  for (int epoch = 0; epoch < 10; ++epoch) seal_changes();
+  const auto fetched = log.archive.values;
+  for (std::uint32_t skipped = 3; skipped < 9; ++skipped) {
+    for (const Table table : {Table::kSeal, Table::kVerdict}) log.archive.values.erase({table, {skipped}});
+  }
+  keep_up();
+  ASSERT_EQ(reach_of("26"), 0U);
+  for (const auto& [oldest, reach] : {std::pair(6U, 3U), {3U, 9U}}) {
+    for (const auto& each : fetched) {
+      if (each.first.epoch.value >= oldest) log.archive.values.insert(each);
+    }
+    keep_up();
+    EXPECT_EQ(reach_of("26"), reach);
+  }
+}
+
 TEST_F(RefreshFilesTest, AFloodOfIdsThatLeaveShortensTheLedgerAndDoesNotFillIt) {
   ids = 60'000;
   for (int epoch = 0; epoch < 10; ++epoch) {
@@ -128,6 +149,8 @@ TEST_F(RefreshFilesTest, AFloodOfIdsThatLeaveShortensTheLedgerAndDoesNotFillIt) 
     seal_changes(20);
   }
   EXPECT_EQ(reach_of("26"), 1U);
+  for (int looks = 0; sources.refresh_files->catch_up(sources);) ASSERT_LT(++looks, 100);
+  EXPECT_FALSE(sources.refresh_files->catch_up(sources));
 }
 
 TEST_F(RefreshFilesTest, OnlyTheLastCompleteEpochHasThemAndOnlyInTheKnownSteps) {

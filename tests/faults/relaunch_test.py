@@ -4,6 +4,7 @@ import re
 import resource
 import shutil
 import signal
+import subprocess
 import threading
 import unittest
 
@@ -270,6 +271,32 @@ class RelaunchTest(NetworkTest):
         need(lambda: nodes[0].latest() >= 1, "the new network's verdict")
         done = attempt(*once)
         promise(done.returncode == 0 and "of the 1 watched" in done.stderr, done.stderr)
+
+    def test_a_client_follows_a_relaunch_with_the_state_that_it_has(self):
+        def fetch(genesis, state):
+            options = ["--checkpoint", genesis, "--state", self.folder / state, "--from", nodes[0].url, "--all"]
+            return attempt(PROGRAM, "fetch", *options)
+
+        nodes = self.launch(4, epoch_seconds=3)
+        need(lambda: fetch(self.genesis, "single").returncode == 0, "the first network's verdict")
+        followed, out = self.folder / "followed", self.folder / "relays.json"
+        options = ["--checkpoint", shutil.copy(self.genesis, followed), "--state", self.folder / "kept", "--all"]
+        options += ["--from", nodes[0].url, "--format", "json", "--out", out]
+        follower = subprocess.Popen([PROGRAM, "fetch", "--follow", *options])
+        self.addCleanup(follower.wait)
+        self.addCleanup(follower.kill)
+        need(lambda: out.exists() and "n1r0" in out.read_text(), "the follower's list")
+        first = self.move_over(nodes, "first")
+        need(lambda: "n1r0" not in out.read_text(), "the list to expire")
+        shutil.copy(self.genesis, followed)
+        for node in nodes:
+            node.start()
+        need(lambda: nodes[0].latest() >= 1, "the new network's verdict")
+        promise(until(lambda: fetch(self.genesis, "single").returncode == 0), "a single run is locked out")
+        promise(until(lambda: "n1r0" in out.read_text()), "the follower stays with the old network")
+        state = (self.folder / "single").read_bytes()
+        promise("different networks" in fetch(first, "single").stderr, "the old checkpoint takes the new state")
+        self.assertEqual((self.folder / "single").read_bytes(), state)
 
     def test_a_departed_members_folder_supplies_the_last_block(self):
         behind, departed, *_ = nodes = self.launch(4, epoch_seconds=3)

@@ -25,6 +25,28 @@ void drain_rations(Scene& scene, Time duration) {
   }
 }
 
+TEST(Serving, ChargesForTheStatesThatAnOldOneRestsOn) {
+  const auto served_with = [](std::size_t bases) {
+    constexpr std::uint32_t kRequests = 20'000;
+    Scene scene({.honest_nodes = 3, .honest_relays = 300, .colluding_nodes = 1, .colluding_relays = 20, .seats = 7});
+    scene.run_epochs(2);
+    Machine& node = scene.node(0);
+    node.disk.bases_of_a_state = bases;
+    Fabric& fabric = scene.simulation.fabric;
+    const auto ends = fabric.open_ends_of(node.host);
+    const std::uint64_t end = *std::ranges::find_if(
+        ends, [&](std::uint64_t each) { return !scene.node(fabric.far_host({each}).value()).is_honest(); });
+    for (std::uint32_t request = 0; request < kRequests; ++request) {
+      node.deliver(Received{{end}, encode(Message(GetState{{request % 2}, 1000}))});
+      if (request % 20 == 0) scene.simulation.run_for(Time{1});
+    }
+    return kRequests - node.view().counters["requests_over_allowance"];
+  };
+  const std::uint64_t served = served_with(23);
+  EXPECT_GT(served, 0U);
+  EXPECT_LT(4 * served, served_with(0));
+}
+
 TEST(Rests, ThatColludersBringAboutDelayNoReturningNode) {
   Scene scene({.honest_nodes = 3,
                .honest_relays = 1700,

@@ -56,6 +56,14 @@ TEST_P(StateDifferences, AreSmallAndReadWhole) {
   EXPECT_NO_THROW(store::check_every_value(*store::connect(folder, SQLITE_OPEN_READONLY)));
 }
 
+TEST_P(StateDifferences, TellHowManyOthersTheyRestOn) {
+  fill(kNewestRules);
+  for (const std::uint32_t epoch : {0U, 9U}) {
+    EXPECT_EQ(opened->bases_of({GetParam(), {epoch}}), GetParam() == Table::kState ? kLast - epoch : 1);
+  }
+  for (const std::uint32_t epoch : {kLast, 1000U}) EXPECT_EQ(opened->bases_of({GetParam(), {epoch}}), 0U);
+}
+
 TEST_P(StateDifferences, OutliveWhatTheyRestOnEvenAcrossARestart) {
   fill(kNewestRules);
   for (const std::uint32_t epoch : {2U, 5U, 6U, kLast}) set(epoch, std::nullopt);

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kHandoverBytesPerSeat = sizeof(PublicKey) + sizeof(Signature);
 constexpr std::size_t kHandoverFixedBytes = 512;
 constexpr std::size_t kWorkBytesPerSentByte = 4;
+constexpr std::size_t kPatchIsQuickerBy = 4;  // Than reading a whole state.
 constexpr std::size_t kMostPiecedBlocks = 3;
 
 }  // namespace
@@ -161,7 +162,8 @@ std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpo
   if (!paged_state_ || paged_state_->first != request.epoch) {
     std::optional<Bytes> stored = filed_as_state(request.epoch);
     if (!stored) return std::nullopt;
-    work_bytes_ += stored->size();
+    const std::size_t bases = local_.archive.bases_of(key_of_filed(Table::kState, request.epoch));
+    work_bytes_ += stored->size() + bases * (stored->size() / kPatchIsQuickerBy);
     paged_state_.emplace(request.epoch, std::move(*stored));
   }
   const ByteView state = paged_state_->second;
