@@ -1,15 +1,17 @@
-# A `--consensus` file was believed without Tor's signatures
+# A `--consensus` file is believed without Tor's signatures
 
-Status: fixed
+Status: open
 
-- **Known** from the project's own records, which first argued that a check would add nothing.
-- **How it showed.** An edited file was taken with status 0.
-  - In `fetch` and the libraries, it could drop honest routers or change flags and weights, and so leave only verified colluders. For a relay whose id is no fingerprint it also chose the fingerprint, so a torrc could allow any router in the world.
-  - In `directory`, it could move any relay to another address, unlist a tenth of them each hour, and list anyone who had sent a request.
-- **Cause.** The reader only looked whether a signature was there. That is enough for the file of one's own Tor, but nothing kept a user from giving one that came over plain HTTP.
-- **Fix.** Both readers go through one check, with OpenSSL: over half of the authorities must have signed, each with a key that its identity has certified for the consensus's date. The reader itself marks what the signatures cover, so no text can be read and yet unsigned.
-  The identities are in the program. The certificates come from `cached-certs` beside the file, so the documented commands are unchanged.
-- **Options that lost.** A list of authorities beside the file would come from whoever forged the file. An option would have to be repeated in two commands and two libraries, so a private network names its authorities in a variable.
-- **Cost.** A copy needs `cached-certs` too, and cannot come through a pipe. A copy whose spaces were changed is refused, though other line ends are not. Once five of the nine identities have changed, the program needs an update or the variable.
-- **Not covered.** A genuine consensus can be replayed for as long as Tor itself would use it. Onionoo signs nothing, so `--onionoo` trusts its server. No consensus of the public network was at hand: the identities are those in Tor 0.4.9.11, and the check ran on what that Tor signs in a private network.
-- **Tests.** `faults.choice.a_consensus_is_believed_only_as_most_authorities_signed_it`, `follow_takes_a_consensus_once_its_certificates_have_come` and `faults.directory_feed.a_forged_consensus_moves_no_relay`. `faults.tor.each_hop_keeps_to_its_list_and_a_refusal_carries_nothing` reads both flavours as real authorities signed them.
+- **Known** from the project's own records.
+- **Harm.** An edited file is taken with status 0. The copy that one's own Tor has checked, which the manual names, is safe.
+  - In `fetch` and the libraries, it can drop honest routers or change flags and weights, and so leave only verified colluders. It cannot bring in an unverified relay whose id is a fingerprint. For any other id it also chooses the fingerprint, so a torrc can allow any router.
+  - In `directory`, it can move any relay to another address, unlist a tenth of them each hour, and list anyone who has sent a request.
+- **Tried,** in [a patch](tors-signatures-are-not-checked.patch) with its tests and manual. Over half of the authorities must have signed, each with a key that its identity has certified for that date. The nine identities of Tor 0.4.9.11 are in the program, and the certificates come from `cached-certs` beside the file. A private network names its authorities in a variable.
+  It refused ten kinds of forged or unprovable file, and took both flavours as real authorities signed them in a private network.
+- **Why it is not kept.**
+  - It refuses files that the documented commands of the last release take: any private network's, and any copy without its certificates.
+  - It builds nine outside authorities into the program, which needs an update once five have changed.
+  - It fails closed for every Tor user, and could not be tried on one consensus of the public network.
+- **No default avoids the first.** A private network's file and a forger's differ only in whose keys signed them, so the user must say whom to trust. A list beside the file would come from the forger too.
+- **Next.** Run the patch on a public consensus, and then ship it with its upgrade step. `--onionoo` would still trust its server, since nobody signs that.
+- **Tests.** `TorConsensus.ThatWasAlteredAfterItsSigningIsRefused` is expected to fail. `TorChoice.TakesARouterOnlyAtTheAddressThatWasTimed` bounds the harm.

@@ -1,3 +1,2 @@
 find_library(CSV_LIBRARY csv REQUIRED)
-find_package(OpenSSL 3 REQUIRED COMPONENTS Crypto)
-driftway_library(files driftway_audit ${CSV_LIBRARY} PkgConfig::zstd OpenSSL::Crypto)
+driftway_library(files driftway_audit ${CSV_LIBRARY} PkgConfig::zstd)

@@ -1,4 +1,5 @@
 // Reads a Tor consensus, in either flavour ("ns" or "microdesc"), as Tor's directory protocol, version 3, defines it.
+// It checks no signature, so the file must come from somewhere that is trusted, such as one's own Tor.
 #pragma once
 
 #include <filesystem>
@@ -31,10 +32,7 @@ struct TorConsensus {
 std::optional<std::string> tor_fingerprint(std::string_view text);
 
 // Throws an Error that names the file if it is no consensus, or is cut short, or has a second document after it.
-TorConsensus parse_unchecked_tor_consensus(std::string_view text, std::string_view name);
-
-// These also throw unless most of Tor's authorities have signed it. `content` is that of the file at `path`.
-TorConsensus parse_tor_consensus(std::string_view content, const std::filesystem::path& path);
+TorConsensus parse_tor_consensus(std::string_view text, std::string_view name);
 TorConsensus read_tor_consensus(const std::filesystem::path& path);
 
 }  // namespace driftway

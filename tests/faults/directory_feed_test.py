@@ -15,7 +15,7 @@ import unittest
 from unittest import mock
 
 from network import LOCAL_PORT, PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until
-from tor_documents import Router, consensus, onionoo, signed, strangers, trust_authorities
+from tor_documents import Router, consensus, onionoo, strangers
 
 URL = "http://10.0.0.1:8080/directory.csv"
 
@@ -44,7 +44,6 @@ class DirectoryFeedTest(NetworkTest):
         self.published.parent.mkdir()
         self.signer = run(PROGRAM, "keygen", self.folder / "directory.key").strip()
         self.routers = []
-        self.enterContext(mock.patch.dict(os.environ, trust_authorities(self.folder)))
 
     def tor_relay(self, founder=True):
         """A machine with one relay, whose id is the fingerprint of keys that Tor itself makes."""
@@ -338,15 +337,6 @@ class DirectoryFeedTest(NetworkTest):
             self.assertEqual((done.returncode, self.published.read_text()), (1, edition))
             self.assertIn(cause, done.stderr)
 
-    def test_a_forged_consensus_moves_no_relay(self):
-        self.tor_relay()
-        self.make_genesis()
-        self.publish()
-        edition = self.published.read_text()
-        done = self.publish("--force", text=consensus(self.routers).replace(self.routers[0].ipv4, "198.18.0.1"))
-        self.assertEqual((done.returncode, self.published.read_text()), (1, edition))
-        self.assertIn("forged", done.stderr)
-
     def test_an_unreadable_entry_among_the_requests_is_named_and_skipped(self):
         self.tor_relay()
         self.make_genesis()
@@ -388,12 +378,10 @@ class DirectoryFeedTest(NetworkTest):
         for kind in (consensus, onionoo):
             self.published.unlink(missing_ok=True)
             whole = kind(self.routers)
-            issued = signed if kind is consensus else str
-            misspelt = issued(whole.replace("198.18.3.255", "198.18.3.256"))
-            done = self.publish(kind=kind, text=misspelt.replace("\n", "\r\n"))
+            done = self.publish(kind=kind, text=whole.replace("198.18.3.255", "198.18.3.256").replace("\n", "\r\n"))
             self.assertRegex(done.stderr, r"skipped .*source, (line|relay) \d+: .*198.18.3.256")
             self.assertEqual(list(self.listed()), sorted(router.fingerprint for router in ours))
-            for saved in ("\ufeff" + whole, whole.rstrip(), "\n" + issued(whole.replace("\n", " \t\n\n"))):
+            for saved in ("\ufeff" + whole, whole.rstrip(), "\n" + whole.replace("\n", " \t\n\n")):
                 done = self.publish(kind=kind, text=saved)
                 self.assertEqual((done.stdout, "skipped" in done.stderr), ("id,key,address,change\n", False))
             edition = self.published.read_text()
