@@ -12,8 +12,6 @@ std::vector<const Relay*> all_of(const Roster& roster) {
   return all;
 }
 
-std::size_t least_pool(const Roster& roster) { return (3 * most_steady_at_once(roster) + 3) / 4; }
-
 enum class Fitness : std::uint8_t { kNew, kWasSteady, kSteady, kFit };
 
 // Those that were steady are not ranked by their reports, or colluders' dropped ids would come before honest dead ones.
@@ -104,8 +102,10 @@ std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Ro
   return pool.empty() ? std::nullopt : std::optional(seat_from(std::move(pool), seats, beacon));
 }
 
-bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats,
-                          int bearable_percent) {
+std::size_t least_pool(const Roster& roster) { return (3 * most_steady_at_once(roster) + 3) / 4; }
+
+bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats) {
+  constexpr int kBearablePercent = 10;  // Of a least pool, of which silent colluders may be a fifth.
   constexpr int kClearlyMorePercent = 5;
   std::vector<const Relay*> usual = usual_pool(roster, epoch, seats, {});
   const std::vector<const Relay*> knowing = pool_that_knows(version, roster, epoch, {});
@@ -115,7 +115,7 @@ bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch
   const auto percent_dead = [&](const std::vector<const Relay*>& pool) {
     return pool.empty() ? 0 : 100 * std::ranges::count_if(pool, is_dead) / std::ssize(pool);
   };
-  return percent_dead(knowing) > bearable_percent && percent_dead(knowing) > percent_dead(usual) + kClearlyMorePercent;
+  return percent_dead(knowing) > kBearablePercent && percent_dead(knowing) > percent_dead(usual) + kClearlyMorePercent;
 }
 
 }  // namespace driftway

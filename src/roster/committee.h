@@ -43,11 +43,10 @@ Committee draw_committee_under(RuleVersion rules, const Roster& roster, Epoch ep
 std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Roster& roster, Epoch epoch,
                                                    std::uint32_t seats, const Digest& beacon);
 
-inline constexpr int kBearableDeadPercent = 10;  // Of a least pool, of which silent colluders may be a fifth.
+std::size_t least_pool(const Roster& roster);  // The three quarters above.
 
 // Whether that draw would have more dead relays than is bearable, and clearly more than draw_committee's. A relay's
 // signal outlives it.
-bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats,
-                          int bearable_percent = kBearableDeadPercent);
+bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats);
 
 }  // namespace driftway

@@ -213,6 +213,29 @@ TEST(Cutoff, ANodeWhoseClockStaysSlowStillReportsInTime) {
   }
 }
 
+TEST(Cutoff, ANodeWhoseClockStaysFastStillReportsInTime) {
+  using std::chrono::minutes;
+  for (const Time step : {Time{minutes{58}}, Time{minutes{120}}}) {
+    for (const bool has_a_seat : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} ms, seat: {}", step.count(), has_a_seat));
+      Scene scene({.honest_nodes = 6, .honest_relays = 6, .epoch_length = std::chrono::hours{1}, .term_epochs = 8});
+      scene.run_epochs(1);
+      Machine& node = *std::ranges::find(scene.simulation.machines, !has_a_seat,
+                                         [](const Machine& each) { return each.view().seats.empty(); });
+      scene.faults.step_clock(node, step, kUntilHealed);
+      for (int epoch = 0; epoch < 3; ++epoch) {
+        scene.run_to_close(minutes{-30});
+        if (epoch == 2) node.restart();
+        scene.run_to_close(minutes{-20});
+        EXPECT_TRUE(node.view().caught_up) << epoch;
+        scene.run_epochs(1);
+        EXPECT_EQ(scene.last_sealed().block->header.reports, 6) << epoch;
+        EXPECT_TRUE(scene.last_sealed().statement->complete) << epoch;
+      }
+    }
+  }
+}
+
 TEST(Cutoff, AnEpochThatOpensAfterItsCloseSavesNothingThatIsSentThen) {
   Scene scene(seven_nodes());
   scene.run_epochs(2);

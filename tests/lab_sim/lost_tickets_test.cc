@@ -104,6 +104,26 @@ TEST(LostTickets, OfFewSeatsStayWithTheNewDiskIfTheOldOneComesBackTooLate) {
   EXPECT_NO_THROW(scene.run_epochs(2));
 }
 
+// Why that old disk may not vote. Nodes 3 and 4 see what they do there, and with it the colluders would make them a
+// quorum.
+TEST(LostTickets, OfAnOldDiskThatComesBackTooLateMayBeSealingElsewhere) {
+  Scene scene(five_and_two_colluders());
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-100});
+  const Disk old = scene.node(0).disk;
+  empty_disk(scene, 0);
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{10});
+  const Epoch open = scene.open_epoch();
+  scene.faults.partition({{{0, 1}, {1, 1}, {2, 1}}}, kUntilHealed);
+  Machine& returned = scene.simulation.add_machine(scene.node(0).installation);
+  scene.faults.lose_disk(returned, Loss::kRolledBack, old);
+  scene.run_to_close(kTimeToHeal);
+  EXPECT_GT(scene.node(0).head().epoch, open);
+  EXPECT_EQ(returned.head().epoch, open);
+  EXPECT_THAT(scene.node(3).view().waits_because, testing::HasSubstr("1 more lack their tickets"));
+}
+
 // Before the seats have drawn, after that, and after they have listed. Epoch 2 ends a term.
 TEST(LostTickets, OfMoreThanFSeatsAreNamedByEveryNodeWheneverTheyWereLost) {
   for (const std::uint32_t epoch : {0, 1, 2}) {

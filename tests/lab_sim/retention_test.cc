@@ -114,6 +114,15 @@ TEST(Retention, ALeaverIsNotSafeToRemoveUntilOthersHoldWhatOnlyItHad) {
   EXPECT_GE(holders, 2);
 }
 
+TEST(Retention, TheLastRelayIsToldWhyItCannotLeave) {
+  Scene scene({.honest_nodes = 1, .honest_relays = 1, .seats = 1});
+  HostedRelay& relay = scene.node(0).installation.settings.relays.front();
+  relay.leaving = true;
+  scene.node(0).restart();
+  scene.run_epochs(5);
+  EXPECT_THAT(scene.node(0).view().leaving.at(relay.key.public_key()), testing::HasSubstr("the network's last relay"));
+}
+
 TEST(Retention, NothingIsDroppedInANetworkOfTooFewKeepers) {
   Scene scene(with_follower(kConfirmations - 1));
   scene.run_epochs(12);
@@ -187,6 +196,22 @@ TEST(Retention, ANodeThatSkipsFetchesAllOfItsRecentEpochs) {
   late.start();
   scene.simulation.run_for(Seconds{60});
   for (Epoch epoch{8}; epoch < Epoch{12}; epoch = epoch + 1) EXPECT_TRUE(late.disk.has(Table::kBlock, epoch));
+}
+
+// It has no share, so it wants that epoch only for being recent. Without the block it could give no receipt.
+TEST(Retention, ARecentEpochThatNobodySuppliedAfterASkipIsFetchedLater) {
+  Scene scene({.honest_nodes = 12, .honest_relays = 12, .epoch_length = std::chrono::hours{1}, .recent_epochs = 4});
+  scene.run_epochs(8);
+  const Key block{Table::kBlock, {6}};
+  const Write restored{block, scene.node(0).disk.get(block)};
+  scene.drop_block_everywhere(block.epoch);
+  Machine& late = scene.simulation.add_machine(scene.simulation.population.empty_node());
+  late.start();
+  ASSERT_TRUE(scene.simulation.run_until([&] { return late.disk.has(Table::kSeal, {0}); }, Seconds{3000}));
+  ASSERT_FALSE(late.disk.has(Table::kBlock, block.epoch));
+  scene.node(0).disk.commit(std::array{restored});
+  scene.run_epochs(2);
+  EXPECT_TRUE(late.disk.has(Table::kBlock, block.epoch));
 }
 
 TEST(Retention, ANodeThatBecomesAnArchiveJudgesWhatItHadSkippedButHolds) {

@@ -1,3 +1,4 @@
+#include "protocol/common/timeouts.h"
 #include "tests/lab_sim/scene.h"
 #include "tests/support/known_bug.h"
 
@@ -31,6 +32,17 @@ class NewRules : public testing::Test {
     std::erase_if(signalled, [this](const Machine* each) { return each->installation.network != upgraded; });
     std::ranges::stable_sort(signalled, {}, [](const Machine* each) { return each->view().seats.size(); });
     for (Machine* each : std::span(signalled).first(dying)) scene.faults.kill(*each, kUntilHealed);
+  }
+
+  std::vector<Machine*> send_back_some_of_the_living(std::size_t count) {
+    std::vector<Machine*> living = scene.simulation.honest_machines();
+    std::erase_if(living, std::not_fn(&Machine::is_up));
+    living.resize(count);
+    for (Machine* node : living) {
+      go_back(*node);
+      node->restart();
+    }
+    return living;
   }
 
   Scene scene;
@@ -69,12 +81,7 @@ TEST_F(NewRules, SeatNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment) {
   begin_notice(0, 5);
   scene.run_epochs(4);
   ASSERT_EQ(scene.open_epoch(), Epoch{6});  // Its reports are the last that the draw goes by.
-  std::vector<Machine*> living = scene.simulation.honest_machines();
-  std::erase_if(living, std::not_fn(&Machine::is_up));
-  for (Machine* node : std::span(living).first(5)) {
-    go_back(*node);
-    node->restart();
-  }
+  send_back_some_of_the_living(5);
   scene.run_epochs(4);
   EXPECT_EQ(scene.record({6}).block.value().header.reports, 15);
   EXPECT_EQ(scene.state().rules, kOld);
@@ -94,6 +101,36 @@ TEST_F(NewRules, WaitAfterASmallerOutageInThatEpoch) {
   begin_notice(4, 0);
   scene.run_epochs(4);
   kill_some_that_signalled(4);
+  scene.run_epochs(2);
+  EXPECT_EQ(scene.state().rules, kOld);
+}
+
+TEST_F(NewRules, DoNotWaitForAFifthThatLackThemIfATenthDie) {
+  begin_notice(4, 0);
+  scene.run_epochs(4);
+  kill_some_that_signalled(2);
+  scene.run_epochs(2);
+  EXPECT_EQ(scene.state().rules, kOld + 1);
+}
+
+// They draw tickets, as do the nodes that wait to signal, but have no time to measure. So their last signals stand.
+TEST_F(NewRules, SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue) {
+  begin_notice(0, 5);
+  scene.run_epochs(4);
+  const std::vector<Machine*> sent_back = send_back_some_of_the_living(5);
+  for (Machine* node : sent_back) node->kill();
+  scene.run_to_close(-Timeouts(scene.simulation.shape.epoch_length).report_slack);
+  for (Machine* node : sent_back) node->start();
+  scene.run_epochs(4);
+  EXPECT_EQ(scene.record({6}).block.value().header.reports, 10);
+  EXPECT_EQ(scene.state().rules, kOld);
+}
+
+// Three of the pool's 15 are then dead. Three colluders can show just this to some nodes alone.
+TEST_F(NewRules, WaitIfAFewGoBackAtTheLastMomentWhileAQuarterAreDead) {
+  begin_notice(0, 5);
+  scene.run_epochs(4);
+  send_back_some_of_the_living(3);
   scene.run_epochs(2);
   KNOWN_BUG("going-back-late-seats-the-dead", scene.state().rules == kOld);
 }

@@ -74,6 +74,17 @@ void Reporter::plan_again_if_the_clock_stepped() {
   if (has_time) plan(probing_ends());
 }
 
+// Then the close is unknown, so the node measures at once. Most neighbours keep no epoch open through a stall.
+bool Reporter::clock_is_too_fast_to_plan_by() const {
+  const bool has_a_window = planned_ && planned_->starts < planned_->ends;
+  if (has_a_window || !context_.takes_reports() || has_every_report()) return false;
+  const auto has_it_open = [this](LinkId link) {
+    const std::optional<Progress>& theirs = peers_.all().at(link).progress;
+    return theirs && theirs->epoch == context_.epoch() && theirs->stage == Stage::kOpen;
+  };
+  return outbox_.due(cutoff_.expected_close() + outbox_.timeouts.report_slack) && peers_.most_neighbours(has_it_open);
+}
+
 // From before a restart, or from an outside prober.
 bool Reporter::has_every_report() const {
   return std::ranges::all_of(roles_.relays,
@@ -157,6 +168,7 @@ void Reporter::advance(bool saw_the_epoch_begin) {
   } else if (context_.takes_reports() && outbox_.now.steady < cutoff_.expected_close()) {
     plan(probing_ends());
   }
+  if (clock_is_too_fast_to_plan_by()) plan(end_of_ample_window());
   if (meagre_ && others_are_reporting()) sign(*std::exchange(meagre_, {}));
   if (unsigned_ && outbox_.due(others_have_reported_by())) sign(*std::exchange(unsigned_, {}));
   while (!unreleased_.empty() && outbox_.due(std::min(unreleased_.begin()->first, reports_due()))) {

@@ -36,6 +36,7 @@ class Reporter {
   SteadyTime end_of_ample_window() const;  // That is planned now.
   SteadyTime others_have_reported_by() const;
   bool has_every_report() const;
+  bool clock_is_too_fast_to_plan_by() const;
   void sign(const ProbeResults& results);
   void plan(SteadyTime ends);
   void shorten_plan();

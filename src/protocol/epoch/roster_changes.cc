@@ -143,7 +143,11 @@ std::string RosterChanges::reason_to_keep(const HostedRelay& leaving) const {
   const PublicKey& key = leaving.key.public_key();
   const Genesis& genesis = context_.genesis();
   if (!local_.caught_up_at) return "the node has not caught up";
-  if (context_.relay_with(key)) return "it is still enrolled";
+  if (context_.relay_with(key)) {
+    return context_.state.roster.size() > 1 || has_successor(leaving)
+               ? "it is still enrolled"
+               : "it is the network's last relay, and can leave only once another has joined. Stopping it ends the log";
+  }
   if (std::ranges::count(context_.keys, key) != 0) {
     return fmt::format("it has a seat, and is needed until epoch {} is sealed",
                        genesis.term_start(context_.epoch()).value + genesis.term_epochs);

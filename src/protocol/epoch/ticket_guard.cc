@@ -1,5 +1,7 @@
 #include "protocol/epoch/ticket_guard.h"
 
+#include "protocol/epoch/upgrade_signal.h"
+
 namespace driftway {
 namespace {
 
@@ -157,7 +159,9 @@ void TicketGuard::draw() {
     const std::uint32_t slot = ticket_slot_of(context_, key, *rank).value();
     if (filled.has(slot)) continue;
     Ticket ticket = with_rank(Reader(local_.fresh_entropy().bytes).get<Ticket>(), *rank);
-    if (!local_.may_vote_for(key) && !moves_.has_lost(key)) ticket = echoing(named_for(key), ticket);
+    // Not both, which would leave too few random bits.
+    const bool is_new_here = !local_.may_vote_for(key) && !moves_.has_lost(key);
+    ticket = is_new_here ? echoing(named_for(key), ticket) : with_intent_to_signal(context_, ticket);
     drawn.emplace(key, ticket);
     if (context_.epoch() < local_.caught_up_in + kEpochsToTellAnImage) local_.drawn_since_catching_up.insert(ticket);
     parts.push_back(publisher_.sign(relay.key, Purpose::kNonce, slot, ticket));

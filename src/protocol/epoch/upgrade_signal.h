@@ -13,4 +13,7 @@ bool must_put_new_rules_off(const Context& context, const Pool& pool);
 // Whether this signal may be the last that counts. It is then given only once the others' reports and tickets are in.
 bool signal_depends_on_other_reports(const Context& context);
 
+// Marks a ticket in those epochs, which tells its node from one that runs the last release and has yet to report.
+Ticket with_intent_to_signal(const Context& context, Ticket ticket);
+
 }  // namespace driftway

@@ -7,10 +7,12 @@ void LinkPlan::enter() {
   canvassed_ = {};
 }
 
-void LinkPlan::seek(std::vector<Contact> contacts, Generation log) {
+LinkPlan::Search LinkPlan::seek(std::vector<Contact> contacts) {
   const auto is_own = [this](const Endpoint& endpoint) { return overlay_.is_own(endpoint); };
   std::erase_if(contacts, [&](const Contact& contact) { return std::ranges::any_of(contact, is_own); });
-  sought_[log] = std::move(contacts);
+  auto search = std::make_shared<const std::vector<Contact>>(std::move(contacts));
+  searches_.emplace_back(search);
+  return search;
 }
 
 void LinkPlan::link_to_members(Random& random) {
@@ -49,7 +51,8 @@ std::set<Endpoint> LinkPlan::choose_endpoints() {
   if (!is_member || canvassed_) {
     for (const Contact* contact : neighbours_.sample(agrees)) want(*contact);
   }
-  for (const auto& [log, contacts] : sought_) std::ranges::for_each(contacts, want);
+  std::erase_if(searches_, [](const Search::weak_type& search) { return search.expired(); });
+  for (const Search::weak_type& search : searches_) std::ranges::for_each(*search.lock(), want);
   for (const auto& [seat, contact] : overlay_.seats()) {
     if (is_member && !linked_seats.has(seat.value)) look_for(contact);
   }

@@ -8,6 +8,7 @@ namespace driftway {
 class LinkPlan {
  public:
   using Claim = std::function<bool(const Progress&)>;
+  using Search = std::shared_ptr<const std::vector<Contact>>;
 
   LinkPlan(const Overlay& overlay, const PeerTable& peers, Neighbours& neighbours, Dialler& dialler)
       : overlay_(overlay), peers_(peers), neighbours_(neighbours), dialler_(dialler) {}
@@ -16,7 +17,7 @@ class LinkPlan {
 
   // As their namesakes in Peers.
   void link_to_members(Random& random);
-  void seek(std::vector<Contact> contacts, Generation log);
+  Search seek(std::vector<Contact> contacts);
   void canvass(Claim claim) { canvassed_ = std::move(claim); }
 
   std::set<Endpoint> choose_endpoints();
@@ -31,7 +32,7 @@ class LinkPlan {
   Neighbours& neighbours_;
   Dialler& dialler_;
   std::set<Endpoint> overlay_endpoints_;
-  std::map<Generation, std::vector<Contact>> sought_;
+  std::vector<Search::weak_type> searches_;
   std::vector<Contact> member_shortcuts_;
   Claim canvassed_;
 };

@@ -39,9 +39,9 @@ void Peers::enter(std::shared_ptr<const Context> context) {
   maintain_at_ = {};
 }
 
-void Peers::seek(std::vector<Contact> contacts, Generation log) {
-  link_plan_.seek(std::move(contacts), log);
+Peers::Search Peers::seek(std::vector<Contact> contacts) {
   maintain_at_ = {};
+  return link_plan_.seek(std::move(contacts));
 }
 
 void Peers::link_to_members() {

@@ -16,8 +16,9 @@ class Peers {
 
   void enter(std::shared_ptr<const Context> context);  // A new epoch.
   void link_to_members();                              // For this epoch: the overlay is not carrying our reports.
-  // Asks for links outside the overlay, in place of those last asked for on behalf of that log.
-  void seek(std::vector<Contact> contacts, Generation log = 0);
+  // Asks for links outside the overlay, for as long as the caller keeps the result.
+  using Search = LinkPlan::Search;
+  [[nodiscard]] Search seek(std::vector<Contact> contacts);
 
   void on_opened(const LinkOpened& opened);
   void on_dial_failed(const Endpoint& endpoint) { dialler_.on_lost(endpoint); }

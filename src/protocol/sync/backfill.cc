@@ -99,7 +99,7 @@ bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
   const int attempts = request_.attempts() + (fetch_ ? fetch_->attempts() : 0);
   if (whole_ && attempts >= attempts_at_search_ + kAttemptsBetweenSearches) {
     attempts_at_search_ = attempts;
-    peers_.seek(keepers.some(epoch_, outbox_.random), log_.generation);
+    search_ = peers_.seek(keepers.some(epoch_, outbox_.random));
   }
   if (whole_ && !checking_ && !must_judge && attempts >= kAttemptsBeforeDoingWithout) {
     outbox_.warn(fmt::format("no peer supplied the block of epoch {}; going on without it", epoch_.value));

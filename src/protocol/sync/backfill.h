@@ -45,6 +45,7 @@ class Backfill {
   CommitteeKeys committee_;
   bool whole_;
   std::optional<LinkId> holder_;
+  Peers::Search search_;
   int attempts_at_search_ = 0;
   std::optional<Decision> decision_;
   Pool no_parts_;

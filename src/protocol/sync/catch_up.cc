@@ -87,14 +87,13 @@ void CatchUp::check_age_of_trust(const Context& open) const {
 // Anyone can work out a node's neighbours, and make them rest or keep them busy. These others are drawn in secret.
 void CatchUp::seek_other_sources(bool is_behind) {
   if (!is_behind) {
-    if (std::exchange(has_sought_, false)) peers_.seek({});
+    other_sources_.reset();
     return seek_at_.reset();
   }
   if (outbox_.now.steady < seek_at_) return;
   if (std::exchange(seek_at_, outbox_.now.steady + kRequestsBetweenSearches * outbox_.timeouts.request) &&
       !is_downloading_state()) {
-    peers_.seek(retention_.keepers().some(local_.head.epoch, outbox_.random));
-    has_sought_ = true;
+    other_sources_ = peers_.seek(retention_.keepers().some(local_.head.epoch, outbox_.random));
   }
 }
 
@@ -108,10 +107,11 @@ void CatchUp::look_ahead(const Context& open) {
   } else {
     behind_since_.reset();
     keepers_ahead_.reset();
+    sources_ahead_.reset();
   }
   seek_other_sources(newest > local_.head.epoch && !level_.holds());
   if (keepers_ahead_) {
-    peers_.seek(keepers_ahead_->some(local_.head.epoch, outbox_.random));
+    sources_ahead_ = peers_.seek(keepers_ahead_->some(local_.head.epoch, outbox_.random));
   } else if (newest <= local_.head.epoch + epochs_worth_replaying(open) && !replay_is_stuck()) {
     state_sync_.reset();
   } else if (!state_sync_) {
@@ -176,7 +176,6 @@ void CatchUp::fill_in_old_epochs() {
   head.skipped->end = epoch;
   if (head.skipped->first == epoch) {
     head.skipped.reset();
-    peers_.seek({});
     outbox_.notice("catching up: fetched the last of the skipped epochs");
   }
   outbox_.store(write_of(Table::kHead, {}, head));

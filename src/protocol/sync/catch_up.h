@@ -50,12 +50,13 @@ class CatchUp {
   std::optional<StateSync> state_sync_;
   // An archive node does not skip. It only learns where the keepers are now, since those of its own epoch may be gone.
   std::optional<Keepers> keepers_ahead_;
+  Peers::Search sources_ahead_;
   std::optional<Backfill> backfill_;
   SteadyTime look_ahead_at_;
   Now entered_at_;                          // The open epoch.
   std::optional<SteadyTime> behind_since_;  // In this epoch.
   std::optional<SteadyTime> seek_at_;
-  bool has_sought_ = false;
+  Peers::Search other_sources_;
   std::optional<SteadyTime> skip_put_off_at_;
 };
 

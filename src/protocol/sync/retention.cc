@@ -39,6 +39,7 @@ void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoc
     relays.push_back(context.state.roster[relay.value].entry.description);
   }
   left_in_ = has_left() ? std::optional(log_.generation == 0 ? left_in_.value_or(end) : end) : std::nullopt;
+  if (!left_in_) heirs_.reset();
   custody_.assign(left_in_           ? std::vector<Share>{}
                   : settings.archive ? std::vector<Share>{{.lots = Share::kAll}}
                                      : keepers_->shares_of(relays));
@@ -56,6 +57,10 @@ void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoc
     }
     without_verdict_.remove(epoch);
     outbox_.count("epochs_dropped");
+  }
+  recent_lacking_ = {};
+  for (Epoch epoch = first_kept_anyway(end); epoch < end; epoch = epoch + 1) {
+    if (!holdings().held.has(epoch) && !holdings().lacking.has(epoch)) recent_lacking_.add(epoch);
   }
   store_account();
   forget_answers();
@@ -183,6 +188,7 @@ void Retention::store(Epoch epoch, bool is_whole, std::vector<Write> writes) {
   if (!is_whole) return;
   log_.format1 && !has_verdict ? without_verdict_.add(epoch) : without_verdict_.remove(epoch);
   custody_.on_fetched(epoch);
+  recent_lacking_.remove(epoch);
   store_account();
 }
 
@@ -191,7 +197,6 @@ void Retention::end_repair(const auto& finished) {
   if (finished.is_whole()) outbox_.count("epochs_repaired");
   repair_.reset();
   format1_repair_.reset();
-  peers_.seek({}, log_.generation);
 }
 
 void Retention::advance() {
@@ -204,13 +209,12 @@ void Retention::advance() {
   if (repair_ && repair_->advance(*keepers_, needs_verdict)) end_repair(*repair_);
   if (format1_repair_ && format1_repair_->advance()) end_repair(*format1_repair_);
   const bool is_drawn = !peers_.overlay().roles().relays.empty();  // Otherwise it must offer what it holds.
-  if ((is_drawn && custody_.surplus.empty() && holdings().lacking.empty()) || !outbox_.due(next_turn_at_)) return;
+  const bool lacks_nothing = holdings().lacking.empty() && recent_lacking_.empty();
+  if ((is_drawn && custody_.surplus.empty() && lacks_nothing) || !outbox_.due(next_turn_at_)) return;
   next_turn_at_ = outbox_.now.steady + outbox_.timeouts.epoch / kMostRepairsPerEpoch;
   outbox_.due(next_turn_at_);
-  if (left_in_) {
-    note_what_most_hold();
-    peers_.seek(to_hand_over().empty() ? std::vector<Contact>{} : peers_.overlay().draws(), log_.generation);
-  }
+  if (left_in_) note_what_most_hold();
+  heirs_ = to_hand_over().empty() ? nullptr : peers_.seek(peers_.overlay().draws());
   ask_neighbours();
   if (!repair_ && !format1_repair_) start_repair();
 }
@@ -236,6 +240,7 @@ void Retention::ask_neighbours() {
 std::vector<Epoch> Retention::useful_in(const Holdings& theirs) const {
   std::vector<Epoch> useful = holdings().lacking.shared_with(theirs.held);
   std::erase_if(useful, [&](Epoch epoch) { return holdings().held.has(epoch) && theirs.lacking.has(epoch); });
+  std::ranges::copy(recent_lacking_.shared_with(theirs.held), std::back_inserter(useful));
   return useful;
 }
 

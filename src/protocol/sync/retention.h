@@ -72,7 +72,9 @@ class Retention {
   std::map<LinkId, Holdings> offered_;
   std::map<LinkId, Holdings> volunteered_;
   std::optional<Epoch> left_in_;  // Later epochs are not for it to hand over.
+  Peers::Search heirs_;
   EpochSet held_by_most_;
+  EpochSet recent_lacking_;         // Wanted for now, whatever the share.
   std::optional<Backfill> repair_;  // The one for the log's format.
   std::optional<Format1Fetch> format1_repair_;
   SteadyTime next_turn_at_;

@@ -446,7 +446,7 @@ TEST_F(PeersTest, OfAllTheKeysThatListAnEndpointOnlyTheOneThatItsNodeNamesSpeaks
   enter([&](std::uint32_t relay) { return std::min(relay, kOwner); }, {});
   for (std::uint32_t relay = kOwner + 100; relay >= kOwner; --relay) dial_in({relay}, key_of(relay));
   EXPECT_EQ(peers.all().at({kOwner}).place, peers.overlay().place_here(key_of(kOwner).public_key()));
-  peers.seek({{endpoint}});
+  const Peers::Search search = peers.seek({{endpoint}});
   peers.advance({});
   EXPECT_EQ(std::ranges::count(outbox.end().dials, endpoint), 1);
 
@@ -460,6 +460,21 @@ TEST_F(PeersTest, OfAllTheKeysThatListAnEndpointOnlyTheOneThatItsNodeNamesSpeaks
   for (const auto& [link, peer] : peers.all()) {
     EXPECT_EQ(peer.endpoints.contains(endpoint), link == LinkId{1} || link == LinkId{kOwner});
   }
+}
+
+// Catching up, backfill and a leaver's handing over can all search at once.
+TEST_F(PeersTest, EachSearchLastsAsLongAsItsOwnerKeepsIt) {
+  const auto stranger = [](std::uint32_t number) {
+    return description_of(kRelays + number).peer_endpoint(kIpv4).value();
+  };
+  const Peers::Search first = peers.seek({{stranger(0)}});
+  const Peers::Search second = peers.seek({{stranger(1)}});
+  std::ignore = peers.seek({{stranger(2)}});
+  peers.advance({});
+  const std::vector<Endpoint> dials = outbox.end().dials;
+  EXPECT_EQ(std::ranges::count(dials, stranger(0)), 1);
+  EXPECT_EQ(std::ranges::count(dials, stranger(1)), 1);
+  EXPECT_EQ(std::ranges::count(dials, stranger(2)), 0);
 }
 
 TEST_F(PeersTest, LatePlacesTogetherAreServedNoMoreThanTwoLinksWouldBe) {
