@@ -23,7 +23,7 @@ Status: open
   It takes a decision that the log has agreed on, which is what version 4's own draw has. Version 3's sealed bytes have no room for it.
 - **Other options that lost, on argument.** Signing in turns, so that later nodes see the earlier ones withdraw: colluders can fake 15% of withdrawals at the turn after which the switch cannot be stopped.
   Two reports from each relay, of which the leader picks one: released nodes take that for a key that runs twice. Counting the dead by a node's own probes gives each node another figure.
-- **Cost.** In those two epochs all reports leave together, 112 s before the close, and each block has a ticket for every relay: about 0.7 MB more at 9,000. A node that restarts in the three minutes before loses that report.
+- **Cost.** In those two epochs all reports leave together, 112 s before the close, or 75 s if the signal is in doubt, and each block has a ticket for every relay: about 0.7 MB more at 9,000. A node that restarts in the three minutes before loses that report.
   The marked tickets have 54 random bits, where a new store's have 46. The switch now also waits while over a tenth are behind and over a tenth dead, where the two could be a third together. Colluders need 5% of the honest for that, as they do to keep the notice from beginning.
 - **Tests.** `NewRules.WaitIfAFewGoBackAtTheLastMomentWhileAQuarterAreDead` is expected to fail. `WaitAfterASmallerOutageInThatEpoch` and `SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue` fail without the second mend.
   The first has `SeatNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment`, `WaitAfterAnOutageInTheLastEpochWhoseSignalsCount` and `NewRulesWithFewReports`.

@@ -17,7 +17,7 @@ enum class Table : std::uint8_t {
   kOpenings,      // Openings. Kept as long as the block.
   kSeal,          // Seal. An epoch is final for clients once it is here.
   kVerdict,       // The canonical bytes of a Verdict.
-  kSealedAt,      // WallTime: when this node sealed the epoch.
+  kSealedAt,      // WallTime: when this node sealed the epoch. Slot 1 of epoch 0 times the open one (cutoff.cc).
   kCustody,       // Custody, under epoch 0: which epochs are here whole.
   kQuarantine,    // Under epoch 0: QuarantinedKeys, the earlier ones, and an epoch whose block may free them.
   kEarlierState,  // See earlier_logs.h.

@@ -339,6 +339,45 @@ TEST(Cutoff, ClocksThatWereAllSlowAndArePutRightCostNoEpoch) {
   EXPECT_TRUE(scene.last_sealed().statement->complete);
 }
 
+// As when every operator installs a release in the same hour, on a machine that has long been up.
+TEST(Cutoff, ClocksThatAllStepForwardAroundARestartCostNoEpoch) {
+  for (const bool steps_first : {false, true}) {
+    Scene scene({.epoch_length = std::chrono::hours{1}});
+    for (Machine& node : scene.simulation.machines) node.steady_lag = -std::chrono::days{7};
+    scene.run_epochs(2);
+    scene.run_to_close(Seconds{-1800});
+    for (Machine& node : scene.simulation.machines) {
+      if (!steps_first) node.restart();
+      scene.faults.step_clock(node, std::chrono::hours{2}, Seconds{300});
+      if (steps_first) node.restart();
+    }
+    scene.run_epochs(1);
+    EXPECT_GE(scene.record({2}).sealed_at, scene.record({2}).closes_at()) << steps_first;
+    EXPECT_EQ(scene.record({2}).block->header.reports, 4) << steps_first;
+  }
+}
+
+// In both worlds the machines boot in mid-epoch, and their clocks read 90 minutes past the close.
+TEST(Cutoff, FastClocksAfterABootLookLikeALongPowerCut) {
+  constexpr Time kGap = std::chrono::hours{2};
+  for (const Time step : {Time{}, kGap}) {
+    Scene scene({.epoch_length = std::chrono::hours{1}});
+    for (Machine& node : scene.simulation.machines) node.steady_lag = -std::chrono::days{7};
+    scene.run_epochs(2);
+    scene.run_to_close(Seconds{-1800});
+    scene.simulation.disturb(kUntilHealed);
+    for (Machine& node : scene.simulation.machines) node.lose_power();
+    scene.simulation.run_for(kGap - step);
+    for (Machine& node : scene.simulation.machines) {
+      node.steady_lag = scene.simulation.timeline.now();
+      scene.faults.step_clock(node, step, kUntilHealed);
+      node.start();
+    }
+    scene.simulation.run_for(kTimeToHeal);
+    EXPECT_EQ(scene.record({2}).block.value().header.reports, 0) << step.count();
+  }
+}
+
 // Its clock is as slow as its start is late, so it seems to have opened the epoch on time.
 TEST(Cutoff, ANodeThatBootsWithTheTimeOfItsShutdownStillReports) {
   Scene scene({.epoch_length = std::chrono::hours{1}});

@@ -3,6 +3,20 @@
 namespace driftway {
 namespace {
 
+constexpr Key kTimedClose{Table::kSealedAt, {}, 1};
+
+// The steady clock outlasts the process, but a boot starts it again. A node starts soon after that, and so does not
+// meet a reading of this size by chance.
+constexpr std::chrono::days kLeastTimedUptime{1};
+
+struct TimedClose {
+  Epoch epoch;
+  std::uint64_t opened_at_ms = 0;  // By the steady clock.
+  std::uint64_t closes_at_ms = 0;
+};
+
+std::uint64_t reading_of(SteadyTime time) { return time.time_since_epoch().count(); }
+
 Milliseconds longest_length(const Context& context) { return 3 * Milliseconds(context.genesis().epoch_length) / 2; }
 
 // A node that has skipped ahead lacks the last header, and takes the longest that an epoch can be.
@@ -30,9 +44,20 @@ Cutoff::Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const
       latest_close_(opened_at_ + planned_length(context, archive)),
       follows_a_punctual_epoch_(last_epoch_was_punctual(context, archive)),
       last_sealed_at_(archive.load<WallTime>(Table::kSealedAt, context.epoch() - 1)) {
-  if (std::chrono::abs(close_by_wall_clock() - latest_close_) < outbox.timeouts.grace) {
+  const auto timed = archive.get(kTimedClose).transform([](const Bytes& bytes) { return decode<TimedClose>(bytes); });
+  if (timed && timed->epoch == context.epoch() && timed->opened_at_ms <= reading_of(opened_at_) &&
+      reading_of(opened_at_) < timed->closes_at_ms) {
+    earliest_close_ = SteadyTime{Milliseconds(timed->closes_at_ms)};
+  } else if (std::chrono::abs(close_by_wall_clock() - latest_close_) < outbox.timeouts.grace) {
     earliest_close_ = std::min(close_by_wall_clock(), latest_close_);
+    if (opened_at_.time_since_epoch() < kLeastTimedUptime) return;
+    outbox.store({kTimedClose, encode(TimedClose{context.epoch(), reading_of(opened_at_), reading_of(*earliest_close_)})});
   }
+}
+
+void Cutoff::on_sleep() {
+  earliest_close_ = {};
+  outbox_.store({kTimedClose});
 }
 
 // The clock that timed the last seal may have been put right since, and the node may have been restarted.

@@ -13,7 +13,7 @@ namespace driftway {
 // reach is given up as soon as a quorum says so, before anybody has measured for it: the epoch ends empty, as after a
 // stall. But clocks that step back only seem to put a sound close out of reach, so that epoch runs its planned length.
 //
-// A step forward shortens no epoch that the node opened in step with the committee's clocks. If those were all slow,
+// A step forward shortens no epoch that the node opened in step with the committee's clocks, though it restarts. If those were all slow,
 // and the step has put them right, that epoch is sealed late but whole.
 class Cutoff {
  public:
@@ -21,7 +21,7 @@ class Cutoff {
          const Archive& archive);
 
   void advance();
-  void on_sleep() { earliest_close_ = {}; }  // The steady clock stood still.
+  void on_sleep();  // The steady clock stood still.
 
   SteadyTime opened_at() const { return opened_at_; }
 

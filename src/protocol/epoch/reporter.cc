@@ -129,10 +129,17 @@ void Reporter::on_results(const ProbeResults& results) {
 // Colluders alone are too few to bring this about.
 bool Reporter::others_are_reporting() const { return 3 * pool_.held(kReports).count() > context_.state.roster.size(); }
 
-SteadyTime Reporter::others_have_reported_by() const { return reports_due() + outbox_.timeouts.report_slack / 4; }
+// A ticket that is merely slow would cost the network a term or a notice, so bad news is given twice as long.
+bool Reporter::may_sign() {
+  if (!signal_depends_on_other_reports(context_)) return true;
+  const Milliseconds slack = outbox_.timeouts.report_slack;
+  if (!outbox_.due(reports_due() + slack / 4)) return false;
+  if (!has_bad_news_) has_bad_news_ = must_put_new_rules_off(context_, pool_);
+  return !*has_bad_news_ || outbox_.due(reports_due() + slack / 2);
+}
 
 void Reporter::sign(const ProbeResults& results) {
-  if (signal_depends_on_other_reports(context_) && !outbox_.due(others_have_reported_by())) {
+  if (!may_sign()) {
     if (!unsigned_) unsigned_ = results;
     return;
   }
@@ -170,7 +177,7 @@ void Reporter::advance(bool saw_the_epoch_begin) {
   }
   if (clock_is_too_fast_to_plan_by()) plan(end_of_ample_window());
   if (meagre_ && others_are_reporting()) sign(*std::exchange(meagre_, {}));
-  if (unsigned_ && outbox_.due(others_have_reported_by())) sign(*std::exchange(unsigned_, {}));
+  if (unsigned_ && may_sign()) sign(*std::exchange(unsigned_, {}));
   while (!unreleased_.empty() && outbox_.due(std::min(unreleased_.begin()->first, reports_due()))) {
     Part report = std::move(unreleased_.extract(unreleased_.begin()).mapped());
     watch({report.slot});

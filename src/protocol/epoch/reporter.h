@@ -34,7 +34,7 @@ class Reporter {
   SteadyTime probing_ends() const;
 
   SteadyTime end_of_ample_window() const;  // That is planned now.
-  SteadyTime others_have_reported_by() const;
+  bool may_sign();
   bool has_every_report() const;
   bool clock_is_too_fast_to_plan_by() const;
   void sign(const ProbeResults& results);
@@ -61,6 +61,7 @@ class Reporter {
   std::optional<Window> planned_;
   std::optional<ProbeResults> meagre_;    // To fall back on, if there is no time for the second window.
   std::optional<ProbeResults> unsigned_;  // While their signal depends on the others' reports.
+  std::optional<bool> has_bad_news_;  // At the first look at those.
   std::multimap<SteadyTime, Part> unreleased_;
   Bitmap signed_;
   Bitmap watched_;   // Released since the last check on progress.
