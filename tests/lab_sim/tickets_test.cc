@@ -405,6 +405,27 @@ TEST(Tickets, StayWithARunningNodeAtEveryHandoverWhenTheMachineThatItReplacedRet
   }
 }
 
+// The block that it has missed is the one that moved its tickets, in each epoch of a term.
+TEST(Tickets, StayWithARunningNodeWhenTheMachineThatItReplacedReturnsInTheNextEpoch) {
+  for (const std::uint32_t lost_in : {3, 4, 5}) {
+    Scene scene({.honest_nodes = 4, .honest_relays = 32, .seats = 13});
+    scene.run_epochs(lost_in);
+    scene.simulation.run_for(Seconds{10});
+    Machine& node = *std::ranges::min_element(scene.simulation.machines, {},
+                                              [](const Machine& each) { return each.view().seats.size(); });
+    const Disk old = node.disk;
+    scene.faults.lose_disk(node, Loss::kEmptied, {});
+    scene.run_epochs(1);
+    scene.simulation.run_for(Seconds{10});
+    clone_of(scene, node, old);
+    for (int epoch = 0; epoch < 6; ++epoch) {
+      scene.run_epochs(1);
+      scene.simulation.run_for(Seconds{20});
+      ASSERT_EQ(node.view().abstains_because, "") << lost_in << ", " << scene.open_epoch().value;
+    }
+  }
+}
+
 // Two seats of seven are down, so the log needs the original's vote. Images from just before a close hold two tickets.
 TEST(Tickets, MakeACloneGiveWayToItsRunningOriginal) {
   for (const int offset_ms : {-200'000, -20'000, -1'000, -100, 0, 100, 300}) {

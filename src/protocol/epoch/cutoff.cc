@@ -51,7 +51,8 @@ Cutoff::Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const
   } else if (std::chrono::abs(close_by_wall_clock() - latest_close_) < outbox.timeouts.grace) {
     earliest_close_ = std::min(close_by_wall_clock(), latest_close_);
     if (opened_at_.time_since_epoch() < kLeastTimedUptime) return;
-    outbox.store({kTimedClose, encode(TimedClose{context.epoch(), reading_of(opened_at_), reading_of(*earliest_close_)})});
+    outbox.store(
+        {kTimedClose, encode(TimedClose{context.epoch(), reading_of(opened_at_), reading_of(*earliest_close_)})});
   }
 }
 

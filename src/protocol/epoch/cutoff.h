@@ -13,8 +13,8 @@ namespace driftway {
 // reach is given up as soon as a quorum says so, before anybody has measured for it: the epoch ends empty, as after a
 // stall. But clocks that step back only seem to put a sound close out of reach, so that epoch runs its planned length.
 //
-// A step forward shortens no epoch that the node opened in step with the committee's clocks, though it restarts. If those were all slow,
-// and the step has put them right, that epoch is sealed late but whole.
+// A step forward shortens no epoch that the node opened in step with the committee's clocks, though it restarts. If
+// those were all slow, and the step has put them right, that epoch is sealed late but whole.
 class Cutoff {
  public:
   Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const Peers& peers, const Pool& pool,

@@ -61,7 +61,7 @@ class Reporter {
   std::optional<Window> planned_;
   std::optional<ProbeResults> meagre_;    // To fall back on, if there is no time for the second window.
   std::optional<ProbeResults> unsigned_;  // While their signal depends on the others' reports.
-  std::optional<bool> has_bad_news_;  // At the first look at those.
+  std::optional<bool> has_bad_news_;      // At the first look at those.
   std::multimap<SteadyTime, Part> unreleased_;
   Bitmap signed_;
   Bitmap watched_;   // Released since the last check on progress.

@@ -189,10 +189,7 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
   Moves moves{next.epoch, moves_.taken, moves_.lost};
   const auto is_old = [&](const Move& move) { return move.made_in + kEpochsAMoveIsKept < next.epoch; };
   std::erase_if(moves.taken, [&](const Move& move) { return is_old(move) || !local_.may_vote_for(move.key); });
-  // A store that was away has been replaced.
-  std::erase_if(moves.lost, [&](const Move& move) {
-    return is_old(move) || local_.may_vote_for(move.key) || !local_.caught_up_at;
-  });
+  std::erase_if(moves.lost, [&](const Move& move) { return is_old(move) || local_.may_vote_for(move.key); });
   local_.contested.clear();
   for (const auto& [relay, secret] : roles_.relays) {
     const PublicKey& key = secret->public_key();
@@ -207,6 +204,7 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
     if (!local_.may_vote_for(key) && had_it && !gives_way) moves.lost.push_back({key, context_.epoch()});
     if (!local_.may_vote_for(key) && !had_it && is_a_new_stores(*logged)) local_.contested.insert(key);
   }
+  if (!local_.caught_up_at) moves.lost.clear();  // A store that was away has been replaced.
   for (std::vector<Move>* each : {&moves.taken, &moves.lost}) std::ranges::sort(*each, {}, &Move::key);
   if (!moves.taken.empty() || !moves.lost.empty()) outbox_.store({kTicketMoves, encode(moves)});
 }
