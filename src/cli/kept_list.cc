@@ -4,8 +4,10 @@
 #include <syslog.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 #include <fstream>
+#include <ranges>
 
 #include "cli/operator_commands.h"
 #include "client/follower.h"
@@ -40,11 +42,39 @@ bool file_holds(const std::filesystem::path& path, std::string_view text) {
   }
 }
 
+bool has_a_relay_a_line(std::string_view format) { return format == "ids" || format == "csv"; }
+
+std::vector<std::string> lines_of(std::string_view text) {
+  std::vector<std::string> lines;
+  for (const auto line : std::views::split(text, '\n')) {
+    std::string trimmed = boost::trim_copy(std::string(line.begin(), line.end()), std::locale::classic());
+    if (!trimmed.empty()) lines.push_back(std::move(trimmed));
+  }
+  return lines;
+}
+
+std::vector<std::string> without_lines_of(std::string_view other, std::vector<std::string> lines) {
+  std::vector<std::string> others = lines_of(other);
+  std::ranges::sort(others);
+  std::erase_if(lines, [&](const std::string& line) { return std::ranges::binary_search(others, line); });
+  return lines;
+}
+
+// Whether `edited` still allows a relay on the word of `list`. A torrc's first line names its verdict.
+bool stems_from(const std::string& list, const std::string& edited, const ListOptions& options) {
+  if (format_of_list(list) == "torrc") return edited.contains(list.substr(0, list.find('\n')));
+  if (edited.contains(list)) return true;
+  const std::vector<std::string> relays = without_lines_of(options.refusal("").text, lines_of(list));
+  return has_a_relay_a_line(options.format) && without_lines_of(edited, relays).size() < relays.size();
+}
+
 // What a script has added may matter, as a line for Tor's bridges does. In a torrc, a refusal voids the lines before
 // it.
-RelayList in_place_of(const std::string& list, std::string edited, RelayList refusal) {
+RelayList in_place_of(const std::string& list, std::string edited, std::string_view format, RelayList refusal) {
   if (const std::size_t place = edited.find(list); place != std::string::npos) {
     refusal.text = edited.replace(place, list.size(), refusal.text);
+  } else if (has_a_relay_a_line(format)) {
+    for (const std::string& line : without_lines_of(list, lines_of(edited))) refusal.text += line + "\n";
   } else {
     refusal.text = edited + "\n" + refusal.text;
   }
@@ -112,7 +142,8 @@ bool KeptList::claim_file() {
   return written_as_.first != 0 && !claim_->is_shared();
 }
 
-// A script may add to the list after the run, or rewrite a torrc, whose first line names its verdict.
+// A script or an editor may change the list after the run, and replace the file as it does. Only a later run's claim
+// shows that another sees to the expiry.
 bool KeptList::still_holds_list() {
   if (version() == written_as_) return true;
   std::this_thread::sleep_for(kBetweenLooksAtExpiry);  // For the writer to finish.
@@ -120,11 +151,7 @@ bool KeptList::still_holds_list() {
   try {
     const UpdateLock lock(path_, {}, kListLockSuffix);  // A run holds it until it has claimed what it wrote.
     if (version().first == 0) return false;
-    const std::string text = read_file(path_);
-    const bool is_same_list = format_of_list(written_) == "torrc"
-                                  ? text.contains(written_.substr(0, written_.find('\n')))
-                                  : version().first == written_as_.first && text.contains(written_);
-    return is_same_list && claim_file();
+    return stems_from(written_, read_file(path_), options_) && claim_file();
   } catch (const Error&) {
     return false;
   }
@@ -180,7 +207,7 @@ void KeptList::withdraw_at(WallTime expiry, const EndingSignals& ending) {
     if (list == refusal.text) break;  // The hook has made it so.
     try {
       const UpdateLock lock(path_, {}, kListLockSuffix);
-      if (version() == written_as_) keep(in_place_of(list, read_file(path_), refusal));
+      if (version() == written_as_) keep(in_place_of(list, read_file(path_), options_.format, refusal));
     } catch (const Error&) {
       if (version() == written_as_) refuse_in_place(refusal);
     }

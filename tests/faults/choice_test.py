@@ -426,6 +426,24 @@ class ChoiceTest(MirrorsTest):
             self.assertEqual(("F" * 40 in text, text.count("StrictNodes")), (True, case.count(appends)), case)
             self.assertNotRegex(text.rpartition("/ExitNodes")[2], r"relay-|127\.")
 
+    def test_a_list_is_withdrawn_though_an_editor_has_replaced_it_with_more_or_fewer_lines(self):
+        edits = ("$a mine", "2i mine", "2d", "2c mine", "s/$/\\r/")
+        cases = [(kind, edit) for kind in ("ids", "csv") for edit in edits] + [("json", "$a mine")]
+        for place, (kind, edit) in enumerate(cases):
+            path = self.folder / f"list{place}"
+            path.touch()
+            self.assertEqual(self.fetch("--format", kind, "--out", path, "--hook", "true").returncode, 0)
+            run("sed", "-i", edit, path)
+            self.assertIn("relay-", path.read_text())
+        self.set_clock(DAY_S)
+        need(lambda: not running_fetches(), "the end of what fetch left running")
+        for place, (kind, edit) in enumerate(cases):
+            refusal = self.folder / f"refusal.{kind}"
+            self.fetch("--format", kind, "--out", refusal)
+            mine = ["mine"] if "mine" in edit else []
+            text = (self.folder / f"list{place}").read_text()
+            self.assertEqual(text.splitlines(), refusal.read_text().splitlines() + mine, (kind, edit))
+
     def test_an_earlier_run_does_not_take_over_a_list_that_is_rewritten_at_once(self):
         paths = [self.folder / f"list{place}" for place in range(5)]
         for path in paths:

@@ -1,0 +1,10 @@
+# An editor ended a list's keeper, and the list stayed for good
+
+Status: fixed
+
+- **Found by** a model that tested the edges of `fetch`.
+- **How it showed.** After `sed -i` had added a line to a list of ids, its keeper ended in silence. So it did if a relay's line was taken out, and with CSV.
+- **Cause.** Outside a torrc, the keeper took any new inode, or any change within the list, for another run's list. But such a run already says so, by its claim on the file.
+- **Fix.** An unclaimed file is the keeper's while it has any of the list's relays, line by line. At the expiry those lines go, and the user's stay. JSON must still hold the whole list, since its lines cannot be taken out one by one.
+- **Cost.** A newer list that a script moves over a kept one loses the relays that they share, at the older one's expiry. Renew it with `--out` instead.
+- **Test.** `faults.choice.a_list_is_withdrawn_though_an_editor_has_replaced_it_with_more_or_fewer_lines`
