@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** An unclaimed file is the keeper's while it has any of the list's relays, line by line. At the expiry those lines go, and the user's stay. JSON must still hold the whole list, since its lines cannot be taken out one by one.
 - **Cost.** A newer list that a script moves over a kept one loses the relays that they share, at the older one's expiry. Renew it with `--out` instead.
 - **Test.** `faults.choice.a_list_is_withdrawn_though_an_editor_has_replaced_it_with_more_or_fewer_lines`
+- **Not changed.** The manual also said that the hook's own lines are kept, and they are not: the hook runs again on the refusal. Keeping them would have a hook that wraps the list wrap it twice, and a reader that then fails to reload keeps the expired list. The manual now says what happens.

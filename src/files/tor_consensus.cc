@@ -28,10 +28,18 @@ Words words_of(std::string_view line) {
   return words;
 }
 
+bool is_plain(std::string_view word) {
+  return std::ranges::all_of(word, [](unsigned char letter) { return letter < 0x80 && std::isalnum(letter) != 0; });
+}
+
+bool is_nickname(std::string_view text) {
+  constexpr std::size_t kLongestNickname = 19;
+  const Words words = words_of(text);
+  return words.size() == 1 && words[0].size() <= kLongestNickname && is_plain(words[0]);
+}
+
 std::string plain_word(std::string_view word) {
-  if (std::ranges::all_of(word, [](unsigned char letter) { return letter < 0x80 && std::isalnum(letter) != 0; })) {
-    return std::string(word);
-  }
+  if (is_plain(word)) return std::string(word);
   throw Invalid("{} has more than letters and digits", quoted_text(word));
 }
 
@@ -151,7 +159,9 @@ class ConsensusReader {
 std::optional<std::string> tor_fingerprint(std::string_view text) {
   constexpr std::size_t kDigits = 40;
   if (text.starts_with('$')) text.remove_prefix(1);
-  std::string digits(text.substr(0, text.find_first_of("~=")));
+  const std::size_t mark = text.find_first_of("~=");
+  if (mark != std::string_view::npos && !is_nickname(text.substr(mark + 1))) return std::nullopt;
+  std::string digits(text.substr(0, mark));
   std::erase(digits, ' ');
   boost::to_upper(digits, std::locale::classic());
   if (digits.size() != kDigits || digits.find_first_not_of("0123456789ABCDEF") != std::string::npos)

@@ -44,6 +44,15 @@ std::string changed(std::string_view from, std::string_view to) {
   return boost::replace_all_copy(kConsensus, from, to);
 }
 
+TEST(TorFingerprint, IsNotTheFirstOfSeveral) {
+  const std::string first(40, 'A');
+  const std::string second(40, 'B');
+  EXPECT_EQ(tor_fingerprint("$" + first + "~ada1 "), first);
+  for (const char* between : {" $", " ", ",$", ";", "\n", ""}) {
+    EXPECT_EQ(tor_fingerprint("$" + first + "~ada" + between + second), std::nullopt) << between;
+  }
+}
+
 TEST(TorConsensus, IsReadInEitherFlavour) {
   std::string microdesc = changed(" AAAAAAAAAAAAAAAAAAAAAAAAAAA ", " ");
   boost::replace_first(microdesc, "version 3", "version 3 microdesc");
