@@ -49,7 +49,7 @@ TEST(TorFingerprint, IsNotTheFirstOfSeveral) {
   const std::string second(40, 'B');
   EXPECT_EQ(tor_fingerprint("$" + first + "~ada1 "), first);
   for (const char* between : {" $", " ", ",$", ";", "\n", ""}) {
-    EXPECT_EQ(tor_fingerprint("$" + first + "~ada" + between + second), std::nullopt) << between;
+    EXPECT_EQ(tor_fingerprint(fmt::format("${}~ada{}{}", first, between, second)), std::nullopt) << between;
   }
 }
 
