@@ -3,6 +3,7 @@
 Status: fixed
 
 - **Found by** a model, by reading, and then on real nodes. With 8 relays beside a dead machine of 7, a node failed to send 50 probes over IPv4 and 177 over IPv6 within an epoch or so. The test lengthens the kernel's wait. With the usual 3 s, it takes about 90 probes a second to the dead.
+  Another model killed two of four machines with 30 relays each. The two living ones had 80 to 90% of their questions unanswered, for 20%, and up to five of their relays lost an address.
 - **Cause.** A packet that waits for ARP or ND counts against its socket's buffer. By default one neighbour's queue may be as large as that buffer, about 250 probes. The socket then refuses questions and answers alike, and both ends report no answer.
 - **Fix.** A full socket hands its packets to a spare one, and a full spare is replaced.
 - **Not chosen.** A larger buffer is capped by `net.core.wmem_max`, often at twice the default, and two dead addresses would fill it. Opening the probe port anew would lose the packets that wait to be read.

@@ -1,7 +1,7 @@
 #include "cli/bindings.h"
 
 #include "base/loopback.h"
-#include "net/datagram.h"
+#include "net/acceptor.h"
 
 namespace driftway {
 namespace {
@@ -33,14 +33,7 @@ std::optional<std::string> mismatch(std::string_view setting, std::span<const En
 
 }  // namespace
 
-bool is_own_address(const IpAddress& ip) {
-  try {
-    open_datagram_sockets({{ip, 0}});
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
-}
+bool is_own_address(const IpAddress& ip) { return has_an_address_of({{ip, 0}}); }
 
 std::optional<std::string> binding_problem(const NodeConfig& config, const RelayConfig& relay) {
   for (const Endpoint& target : relay.description.probe_endpoints()) {

@@ -14,12 +14,26 @@ Endpoint from_asio(const asio::ip::tcp::endpoint& endpoint) {
   return {Ipv6{endpoint.address().to_v6().to_bytes()}, endpoint.port()};
 }
 
-asio::ip::tcp::acceptor listen_on(asio::io_context& context, const Endpoint& endpoint) try {
+bool has_an_address_of(const std::vector<Endpoint>& endpoints) {
+  asio::io_context context;
+  return std::ranges::any_of(endpoints, [&](const Endpoint& endpoint) {
+    const asio::ip::tcp::endpoint any_port = to_asio({endpoint.ip, 0});
+    asio::ip::tcp::socket socket(context);
+    ErrorCode failure;
+    socket.open(any_port.protocol(), failure);
+    if (!failure) socket.bind(any_port, failure);
+    return !failure;
+  });
+}
+
+asio::ip::tcp::acceptor listen_on(asio::io_context& context, const Endpoint& endpoint, bool may_be_absent) try {
   const asio::ip::tcp::endpoint local = to_asio(endpoint);
   asio::ip::tcp::acceptor socket(context, local.protocol());
   socket.set_option(asio::socket_base::reuse_address(true));
   socket.set_option(asio::ip::tcp::no_delay(true));  // Its connections inherit this.
   if (local.address().is_v6()) socket.set_option(asio::ip::v6_only(true));
+  const int on = 1;  // The option serves both families. If it is refused, `bind` says what is missing.
+  if (may_be_absent) setsockopt(socket.native_handle(), IPPROTO_IP, IP_FREEBIND, &on, sizeof(on));
   socket.bind(local);
   socket.listen();
   return socket;
@@ -29,13 +43,13 @@ asio::ip::tcp::acceptor listen_on(asio::io_context& context, const Endpoint& end
 
 Acceptor::Acceptor(asio::io_context& context, const std::vector<Endpoint>& listen, ConnectionLimits limits,
                    Handler handler)
-    : context_(context), census_(limits), handler_(std::move(handler)) {
+    : context_(context), census_(limits), handler_(std::move(handler)), has_an_address_(has_an_address_of(listen)) {
   for (const Endpoint& endpoint : listen) ports_.push_back(open(endpoint));
   for (const auto& port : ports_) accept_next(port);
 }
 
 std::shared_ptr<Acceptor::Port> Acceptor::open(const Endpoint& endpoint) {
-  return std::make_shared<Port>(Port{listen_on(context_, endpoint), asio::steady_timer(context_)});
+  return std::make_shared<Port>(Port{listen_on(context_, endpoint, has_an_address_), asio::steady_timer(context_)});
 }
 
 void Acceptor::also_listen(const std::vector<Endpoint>& endpoints) {

@@ -21,7 +21,10 @@ using TcpSocket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::exe
 asio::ip::tcp::endpoint to_asio(const Endpoint& endpoint);
 Endpoint from_asio(const asio::ip::tcp::endpoint& endpoint);
 
-asio::ip::tcp::acceptor listen_on(asio::io_context& context, const Endpoint& endpoint);  // Throws Error.
+bool has_an_address_of(const std::vector<Endpoint>& endpoints);  // Whether this machine has.
+
+// Throws Error. An address that may be absent works once the machine has it.
+asio::ip::tcp::acceptor listen_on(asio::io_context& context, const Endpoint& endpoint, bool may_be_absent);
 
 inline constexpr Milliseconds kPauseAfterFailedAccept{100};  // Out of descriptors, it would fail in a busy loop.
 
@@ -31,7 +34,7 @@ class Acceptor {
   using Ticket = ConnectionCensus::Ticket;
   using Handler = std::function<void(TcpSocket socket, const Endpoint& remote, Ticket ticket)>;
 
-  // Throws Error if it cannot listen.
+  // Throws Error if it cannot listen. The machine need have only one of the addresses.
   Acceptor(asio::io_context& context, const std::vector<Endpoint>& listen, ConnectionLimits limits, Handler handler);
 
   void also_listen(const std::vector<Endpoint>& endpoints);  // As Links::also_listen.
@@ -51,6 +54,7 @@ class Acceptor {
   asio::io_context& context_;
   ConnectionCensus census_;
   Handler handler_;
+  bool has_an_address_;
   std::vector<std::shared_ptr<Port>> ports_;
   std::map<Endpoint, std::shared_ptr<Port>> further_ports_;
   std::atomic<std::uint64_t> refused_ = 0;

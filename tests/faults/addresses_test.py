@@ -1,12 +1,14 @@
 """A quorum that is up and can talk seals, however its nodes are addressed."""
 
+import contextlib
 import re
 import shutil
+import socket
 import time
 import unittest
 
 from known_bugs import promise
-from network import PEER_PORT, PROGRAM, NetworkTest, attempt, need, run, until
+from network import PEER_PORT, PROGRAM, PUBLIC_PORT, NetworkTest, attempt, need, run, until
 
 EPOCH_S = 6
 
@@ -135,6 +137,28 @@ class AddressesTest(NetworkTest):
         need(lambda: summary() not in (None, "verified", "no verdict yet"), "a verdict on one address")
         loser.add_address("fd00:1::1")
         promise(until(lambda: summary() == "verified"), "the address is not used again")
+
+    def test_a_member_whose_listeners_name_a_lost_address_starts_and_uses_it_once_it_is_back(self):
+        def accepts(port):
+            with contextlib.suppress(OSError), socket.create_connection(("fd00:1::1", port), timeout=1):
+                return True
+
+        loser, *_ = [self.machine(1, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(4)]
+        ports = {"peer_listen": PEER_PORT, "public_http": PUBLIC_PORT}
+        for setting, port in ports.items():
+            loser.set(setting, [f"[fd00:1::1]:{port}", f"10.0.1.1:{port}"])
+        self.launch(0, epoch_seconds=3)
+        loser.stop()
+        with loser.inside():
+            run("ip", "address", "del", "fd00:1::1/16", "dev", "eth0")
+        loser.start()
+        need(lambda: not loser.is_running() or loser.status().get("voting"), "its start")
+        promise(loser.is_running(), "it stops")
+        loser.add_address("fd00:1::1")
+        promise(until(lambda: all(map(accepts, ports.values()))), "the address is not used again")
+        loser.stop()
+        loser.set("public_http", f"10.0.99.1:{PUBLIC_PORT}")
+        self.assertIn("cannot listen on TCP 10.0.99.1", loser.tool("node").stderr)
 
     def test_a_relay_goes_on_at_one_address_when_the_directory_replaces_the_other(self):
         def is_offered_only_at(node, address):

@@ -13,9 +13,9 @@
 namespace driftway {
 namespace {
 
-Descriptor listening_socket(const Endpoint& endpoint) {
+Descriptor listening_socket(const Endpoint& endpoint, bool may_be_absent) {
   asio::io_context context;
-  asio::ip::tcp::acceptor socket = listen_on(context, endpoint);
+  asio::ip::tcp::acceptor socket = listen_on(context, endpoint, may_be_absent);
   socket.non_blocking(true);
   // The kernel keeps a connection until its first bytes come, or for about this long. That saves a wake-up.
   constexpr int kSeconds = 1;
@@ -28,8 +28,8 @@ Descriptor listening_socket(const Endpoint& endpoint) {
 
 class Listener final : public EventLoop::Waiter {
  public:
-  Listener(const Endpoint& endpoint, Sessions& sessions, ConnectionCensus& census, std::atomic<std::uint64_t>& refused)
-      : Waiter(sessions.loop, listening_socket(endpoint)), sessions_(sessions), census_(census), refused_(refused) {
+  Listener(Descriptor socket, Sessions& sessions, ConnectionCensus& census, std::atomic<std::uint64_t>& refused)
+      : Waiter(sessions.loop, std::move(socket)), sessions_(sessions), census_(census), refused_(refused) {
     wait(EventLoop::Readiness::kReadable, EventLoop::kNever);
   }
 
@@ -71,7 +71,10 @@ class Listener final : public EventLoop::Waiter {
 struct HttpServer::Loop {
   Loop(const std::vector<Endpoint>& listen, Handler handler, HttpLimits limits)
       : sessions{std::move(handler), std::move(limits)}, census(sessions.limits.connections) {
-    for (const Endpoint& endpoint : listen) listeners.emplace_back(endpoint, sessions, census, refused);
+    const bool may_be_absent = has_an_address_of(listen);
+    for (const Endpoint& endpoint : listen) {
+      listeners.emplace_back(listening_socket(endpoint, may_be_absent), sessions, census, refused);
+    }
     thread = std::jthread([this] { run(); });
   }
 
