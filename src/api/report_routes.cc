@@ -39,6 +39,15 @@ HttpResponse fate(const ReceiptBook& book, const Enquiry& report) {
   }
 }
 
+// A sender that took a 404 for the last word would never get its proof.
+[[noreturn]] void lacks_block(const Call& call, Epoch epoch) {
+  if (epoch < call.view.epoch && call.view.epoch.value - epoch.value <= call.view.recent_epochs) {
+    throw HttpError(HttpStatus::kUnavailable, "epoch", "this node is still fetching the block of epoch {}",
+                    epoch.value);
+  }
+  call.missing(epoch, "block");
+}
+
 HttpResponse submit(const Call& call) {
   const ByteView bytes = bytes_of(call.request.body);
   Enquiry report{.hash = part_hash(bytes)};
@@ -65,7 +74,7 @@ HttpResponse submit(const Call& call) {
       break;
   }
   const ReceiptBook* book = receipt_book(call, report.epoch);
-  if (book == nullptr) call.missing(report.epoch, "block");
+  if (book == nullptr) lacks_block(call, report.epoch);
   return fate(*book, report);
 }
 
@@ -77,7 +86,7 @@ HttpResponse ask(const Call& call) {
     throw HttpError(HttpStatus::kBadRequest, "hash", "{}", cause.what());
   }
   if (const ReceiptBook* book = receipt_book(call, report.epoch)) return fate(*book, report);
-  if (report.epoch != call.view.epoch) call.missing(report.epoch, "block");
+  if (report.epoch != call.view.epoch) lacks_block(call, report.epoch);
   return report.pending();
 }
 

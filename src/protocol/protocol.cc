@@ -226,6 +226,7 @@ NodeView Node::view() const {
                 .last_complete = local_.head.last_complete,
                 .caught_up = catch_up_.is_current(),
                 .newest_heard = std::max(state.epoch, peers_.newest_heard()),
+                .recent_epochs = local_.settings.recent_epochs,
                 .signed_elsewhere = local_.key_watch.signed_elsewhere(state.epoch),
                 .rules = state.rules,
                 .upgrade = state.upgrade,

@@ -23,6 +23,7 @@ struct NodeView {
   std::optional<Epoch> last_complete;  // The newest sealed epoch that has a verdict table.
   bool caught_up = false;              // Until then the node calls nothing "latest", and does not vote.
   Epoch newest_heard;                  // What peers claim to have reached.
+  std::uint32_t recent_epochs = 0;     // The node fetches what it lacks of so many before its own.
   std::vector<Seat> seats;
   Seat leader;
   bool voting = false;                       // With all of its seats.

@@ -243,6 +243,20 @@ TEST_F(RoutesTest, AReportIsPendingAndThenSavedOrRefusedWithAPath) {
   EXPECT_EQ(error_of(post(ServedLog::report({0}, 3))), is(kBadRequest, "relay"));
 }
 
+// As after a skip.
+TEST_F(RoutesTest, ALateReportIsToBeSentAgainWhileItsRecentBlockIsFetched) {
+  log.seal();
+  log.seal();
+  log.archive.values.erase({Table::kBlock, {0}});
+  log.admission = Admission{Admission::Kind::kSealed};
+  const Bytes late = ServedLog::report({0}, 2);
+  for (const auto& [recent_epochs, status] : {std::pair{2U, kUnavailable}, {1U, kNotFound}}) {
+    log.view.recent_epochs = recent_epochs;
+    EXPECT_EQ(error_of(post(late)), is(status, "epoch"));
+    EXPECT_EQ(error_of(get("/v1/epochs/0/reports/2?hash=" + to_hex(part_hash(late)))), is(status, "epoch"));
+  }
+}
+
 TEST_F(RoutesTest, ASubmissionThatIsNotTakenSaysWhy) {
   const Bytes report = ServedLog::report({0}, 0);
   EXPECT_EQ(error_of(post({1, 2, 3})), is(kBadRequest, "body"));
