@@ -7,16 +7,16 @@ namespace {
 
 constexpr RuleVersion kOld{3};
 
+void go_back(Machine& node) {
+  RuleBook old_rules = node.installation.network->rules;
+  old_rules.versions.resize(kOld.value);
+  node.installation.network = std::make_shared<const Network>(node.installation.network->genesis, old_rules);
+}
+
 class NewRules : public testing::Test {
  protected:
   explicit NewRules(std::uint32_t seats = 16)
       : scene({.honest_nodes = 20, .honest_relays = 20, .seats = seats, .term_epochs = 8, .first_rules = kOld}) {}
-
-  void go_back(Machine& node) const {
-    RuleBook old_rules = upgraded->rules;
-    old_rules.versions.resize(kOld.value);
-    node.installation.network = std::make_shared<const Network>(upgraded->genesis, old_rules);
-  }
 
   // Of 20 relays, the last `stragglers` lack the new rules, and `dying` others die after they have signalled.
   void begin_notice(Host stragglers, std::size_t dying) {
@@ -111,6 +111,18 @@ TEST_F(NewRules, DoNotWaitForAFifthThatLackThemIfATenthDie) {
   kill_some_that_signalled(2);
   scene.run_epochs(2);
   EXPECT_EQ(scene.state().rules, kOld + 1);
+}
+
+// That node signs before any other has drawn its ticket, and one more withdrawn signal would be too many.
+TEST(NewRulesInASmallNetwork, DoNotWaitForANodeWhoseClockIsFast) {
+  for (const Seconds step : {Seconds{40}, Seconds{360}}) {
+    Scene scene({.honest_nodes = 7, .honest_relays = 7, .seats = 7, .term_epochs = 8, .first_rules = kOld});
+    go_back(scene.node(6));
+    scene.node(6).restart();
+    scene.faults.step_clock(scene.node(0), step, kUntilHealed);
+    scene.run_epochs(8);
+    EXPECT_EQ(scene.state().rules, kOld + 1) << step.count();
+  }
 }
 
 // They draw tickets, as do the nodes that wait to signal, but have no time to measure. So their last signals stand.
