@@ -20,8 +20,8 @@ Status: limit
 - **Fixed at the third attempt.** A restart made a node forget that time, so a quorum that restarted in the epoch of a step still emptied it. The store now keeps it, by the steady clock, which outlasts the process.
   A node uses it if that clock lies between the stored opening and close. The boot's id would say more surely that it is the same clock, but the packaged unit hides it. So the time is stored only after a day of uptime, which a node that starts after a boot does not meet by chance.
   The cost: if a machine is suspended while its node is stopped, the node waits out the rest of that epoch, unless f + 1 others list.
-- **What remains** takes a quorum of seats that collude, or have fast clocks and no earlier time to go by. Those opened the epoch on a wrong clock, or were started in it within a day of a boot.
-  - Fast clocks after a boot look exactly like a long power cut. After a cut the close is hours past, and the brief demands that a report made now is refused. So it is refused in the other world too. This does not rest on the two minutes of Recovery.
+- **What remains** takes over f seats that collude, or have fast clocks and no earlier time to go by. Those opened the epoch on a wrong clock, or were started in it within a day of a boot.
+  - Fast clocks after a boot look exactly like a long power cut. After a cut the close is hours past, and the promise Refused demands that a report made now is refused. So it is refused in the other world too. This does not rest on the two minutes of Recovery.
   - Clocks that are wrong together for a whole epoch are the only time that the nodes have.
-  - In each case the epoch is marked incomplete and its reports are refused with proofs, as the brief asks.
+  - In each case the epoch is marked incomplete and its reports are refused with proofs.
 - **Tests.** `Cutoff.ClocksThatAllStepForwardForMinutesCostNoEpoch`, `ClocksThatWereAllSlowAndArePutRightCostNoEpoch` and `ClocksThatAllStepForwardAroundARestartCostNoEpoch`. `FastClocksAfterABootLookLikeALongPowerCut` plays both worlds.
