@@ -84,6 +84,19 @@ class FleetTest(NetworkTest):
     def messages(self):
         return [json.loads(line) for line in self.mail.read_text().split("\n")[:-1]]
 
+    def killed_between_probings(self, victim):
+        """One that dies in a probing's first round has answered some partners, and so is not yet `offline`."""
+        other = next(machine for machine in self.machines if machine is not victim)
+        status = victim.status()
+        if not status or status["reports_held"] < status["roster_size"]:
+            return False
+        victim.process.send_signal(signal.SIGSTOP)
+        if other.epoch() == status["epoch"]:
+            victim.stop(signal.SIGKILL)
+        else:
+            victim.process.send_signal(signal.SIGCONT)
+        return not victim.is_running()
+
     def test_one_message_names_a_dead_machines_relays_and_one_its_return(self):
         machines = self.launch_fleet(10, 20, "--seats", 16, epoch_seconds=8)
         victim = min(machines, key=lambda machine: len(machine.status()["seats"]))  # So that a quorum is left.
@@ -92,7 +105,7 @@ class FleetTest(NetworkTest):
         options = ["--fleet", self.inventory, "--webhook", webhook.url]
         watch = self.start_watch(*options)
         webhook.status = 503
-        victim.stop(signal.SIGKILL)
+        need(lambda: self.killed_between_probings(victim), "the end of a probing")
         (lost,) = need(self.messages, "the message")
         ids = sorted(f"{name}r{i}" for i in range(20))
         self.assertEqual(lost["subject"], f"20 relays of {name} lost verification (offline)")
