@@ -313,8 +313,9 @@ void OpenEpoch::advance_until_decided() {
 
 void OpenEpoch::publish_lists(const Bitmap& seats) {
   List list = make_list(*context_, local_, pool_, cutoff_.time_to_state());
-  list.listed |= changes_->relays_queued_for_one_address();
-  journal_.keep_pooled(Section::kChanges, changes_->name_in(list));
+  const Bitmap named = changes_->name_in(list);
+  list.listed |= changes_->relays_queued_for_one_address(named);
+  journal_.keep_pooled(Section::kChanges, named);
   // If the epoch was open in time for others, f + 1 of them are in any quorum of lists, and name its timely reports.
   if (cutoff_.opened_too_late() && !reporter_.others_are_reporting()) list.reports = {};
   journal_.keep_pooled(Section::kReports, list.reports);

@@ -220,10 +220,10 @@ std::vector<const Part*> RosterChanges::queued() const {
   return queue;
 }
 
-Bitmap RosterChanges::relays_queued_for_one_address() const {
+Bitmap RosterChanges::relays_queued_for_one_address(const Bitmap& named) const {
   const Directory& directory = *local_.directory;
   Bitmap queued;
-  for (const std::uint32_t slot : pool_.held(kChanges).members()) {
+  for (const std::uint32_t slot : (pool_.held(kChanges) - named).members()) {
     const auto change = body_of<Change>(pool_.find(kChanges, slot)->bytes);
     const auto* enrolment = std::get_if<Enrolment>(&change.request);
     const std::optional<RelayIndex> relay = find_relay(context_.state.roster, change.id());

@@ -27,7 +27,8 @@ class RosterChanges {
 
   // The relays that the directory has at one of their addresses, and that wait only for room in a block to give up or
   // replace the other. They count as listed: a provider's outage can queue more of them than many blocks hold.
-  Bitmap relays_queued_for_one_address() const;
+  // A request in one of the `named` slots has room, and counts only if the block takes it.
+  Bitmap relays_queued_for_one_address(const Bitmap& named) const;
 
   std::map<PublicKey, std::string> describe_leaving() const;  // See NodeView::leaving.
 
