@@ -105,8 +105,7 @@ bool Client::remember_mirrors(const std::vector<MirrorAddress>& mirrors) {
 
 void Client::resume(Client saved, WallTime now) {
   const Checkpoint& theirs = saved.checkpoint();
-  if (theirs.network != checkpoint().network)
-    throw Error("the state and the checkpoint are from different networks; give each network a state of its own");
+  if (theirs.network != checkpoint().network) throw Error("the state and the checkpoint are from different networks");
   const bool is_same_term = theirs.term_start == checkpoint().term_start;
   if (is_same_term && theirs.committee_id() != checkpoint().committee_id()) {
     throw Error("the state and the checkpoint name different committees for epoch {}", theirs.term_start.value);

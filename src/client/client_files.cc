@@ -63,10 +63,12 @@ bool is_genesis_file(const fs::path& path) try {
   return false;
 }
 
-// Such a state can show no rollback. Only the later network takes its place, or two that shared the file would keep
-// wiping out each other's record.
-bool was_relaunched(const Checkpoint& saved, const Checkpoint& given) {
-  return saved.network != given.network && saved.in_office_at < given.in_office_at;
+// Nothing shows whether another network's checkpoint comes of a relaunch or of a slip. So neither state may go.
+fs::path state_for(const NetworkId& network, const fs::path& named) {
+  fs::path own = named.string() + "." + to_hex(encode(network)).substr(0, kNameDigits);
+  if (std::error_code absent; fs::exists(own, absent)) return own;
+  const bool is_taken = fs::is_regular_file(named) && read_client_file(named).checkpoint().network != network;
+  return is_taken ? own : named;
 }
 
 void require_current(const Client& client, WallTime now, std::string_view doubt) {
@@ -106,6 +108,12 @@ Client ClientFiles::open(WallTime now) {
   if (is_default_) {
     state_ = default_state(*start_);
     client = Client(*start_);  // A verdict or a past in that file is only its word, and must not outlive it.
+  } else if (!is_disposable_ && !named_state_.empty()) {
+    state_ = state_for(start_->network, named_state_);
+    if (state_ != named_state_) {
+      notice_(
+          fmt::format("{} was another network's, so this one's state is {}", named_state_.string(), state_.string()));
+    }
   }
   resume(client, now);
   if (!doubt_.empty()) notice_(doubt_);
@@ -121,13 +129,7 @@ bool ClientFiles::has_other_checkpoint() const {
 void ClientFiles::resume(Client& client, WallTime now) {
   doubt_.clear();
   try {
-    if (fs::exists(state_)) {
-      Client saved = read_client_file(state_);
-      if (start_ && was_relaunched(saved.checkpoint(), *start_)) {
-        return notice_(fmt::format("going on without {}, which is of an earlier network", state_.string()));
-      }
-      client.resume(std::move(saved), now);
-    }
+    if (fs::exists(state_)) client.resume(read_client_file(state_), now);
   } catch (const std::runtime_error& cause) {
     if (is_disposable_) return notice_(fmt::format("going on without {}: {}", state_.string(), cause.what()));
     if (!is_default_) throw;

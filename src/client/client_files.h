@@ -21,7 +21,8 @@ class ClientFiles {
   ClientFiles(std::filesystem::path checkpoint, std::filesystem::path state, bool keeps_default, Notice notice,
               bool is_disposable = false)
       : checkpoint_(std::move(checkpoint)),
-        state_(std::move(state)),
+        named_state_(std::move(state)),
+        state_(named_state_),
         is_default_(keeps_default && state_.empty()),
         is_disposable_(is_disposable),
         notice_(std::move(notice)) {}
@@ -48,7 +49,8 @@ class ClientFiles {
   std::vector<Client> other_states(const NetworkId& network) const;
 
   std::filesystem::path checkpoint_;
-  std::filesystem::path state_;
+  std::filesystem::path named_state_;
+  std::filesystem::path state_;  // The one in use.
   bool is_default_;
   bool is_disposable_;
   Notice notice_;

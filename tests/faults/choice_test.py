@@ -444,6 +444,14 @@ class ChoiceTest(MirrorsTest):
             text = (self.folder / f"list{place}").read_text()
             self.assertEqual(text.splitlines(), refusal.read_text().splitlines() + mine, (kind, edit))
 
+    @known_bug("an-editor-ends-a-lists-keeper")
+    def test_a_list_is_withdrawn_though_it_was_rewritten(self):
+        self.assertEqual(self.fetch("--format", "torrc", "--out", self.out).returncode, 0)
+        run("sed", "-i", "1d", self.out)
+        self.set_clock(DAY_S)
+        need(lambda: not running_fetches(), "the end of what fetch left running")
+        promise(NOBODY in self.out.read_text(), "the expired list is still in force")
+
     def test_an_earlier_run_does_not_take_over_a_list_that_is_rewritten_at_once(self):
         paths = [self.folder / f"list{place}" for place in range(5)]
         for path in paths:

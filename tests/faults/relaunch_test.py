@@ -279,6 +279,7 @@ class RelaunchTest(NetworkTest):
 
         nodes = self.launch(4, epoch_seconds=3)
         need(lambda: fetch(self.genesis, "single").returncode == 0, "the first network's verdict")
+        first_state = (self.folder / "single").read_bytes()
         followed, out = self.folder / "followed", self.folder / "relays.json"
         options = ["--checkpoint", shutil.copy(self.genesis, followed), "--state", self.folder / "kept", "--all"]
         options += ["--from", nodes[0].url, "--format", "json", "--out", out]
@@ -294,9 +295,10 @@ class RelaunchTest(NetworkTest):
         need(lambda: nodes[0].latest() >= 1, "the new network's verdict")
         promise(until(lambda: fetch(self.genesis, "single").returncode == 0), "a single run is locked out")
         promise(until(lambda: "n1r0" in out.read_text()), "the follower stays with the old network")
-        state = (self.folder / "single").read_bytes()
-        promise("different networks" in fetch(first, "single").stderr, "the old checkpoint takes the new state")
-        self.assertEqual((self.folder / "single").read_bytes(), state)
+        promise((self.folder / "single").read_bytes() == first_state, "another network's state is overwritten")
+        (own,) = self.folder.glob("single." + "[0-9a-f]" * 32)
+        promise("another network" in fetch(first, "single").stderr, "the old checkpoint takes the new verdict")
+        promise(attempt(PROGRAM, "fetch", "--state", own, "--from", nodes[0].url, "--all").returncode == 0, own)
 
     def test_a_departed_members_folder_supplies_the_last_block(self):
         behind, departed, *_ = nodes = self.launch(4, epoch_seconds=3)
