@@ -16,7 +16,7 @@ Status: open
   And if by the last block over a tenth have not signalled, a node takes its signal back as soon as over a tenth are dead with theirs. Colluders cannot split the nodes to any effect on that.
   The block is the same for all. If over a tenth are really dead, every node sees it. If fewer are, even a pool with all of them and all the colluders has two thirds that vote.
   With at most a tenth behind, an outage harms the switch only from 18% on, where silent colluders would stop the sitting committee too.
-- **That mend at first let one fast clock put the switch off for ever,** as a model showed on seven real nodes: the node looked before anyone had drawn, and took all for dead. Now a node that sees living signals from at most a third goes by the block alone (`NewRulesInASmallNetwork`).
+- **That mend at first let one fast clock put the switch off for ever,** as a model showed on seven real nodes: the node looked before anyone had drawn, and took all for dead. Now a node goes by the block alone if those that had signalled and show life are at most a third. Counting only living signals let a switch stall when five of seven went back (`NewRulesInASmallNetwork`).
 - **Left.** Over a tenth are dead with their signals, at most a tenth are behind, and in the last epoch whose signals count a further 8 to 19% die or go back. Silent colluders can then stop the new committee, until some of those return.
   Relays that go back after they have drawn that epoch's ticket are seated, like those that die in the last epoch of any term.
 - **Why no threshold closes that.** Three colluders of 20 can show any one node exactly what the expected failure shows it. If that makes a node withdraw, they pick five nodes, and the pool then has all five dead relays and themselves.

@@ -125,6 +125,20 @@ TEST(NewRulesInASmallNetwork, DoNotWaitForANodeWhoseClockIsFast) {
   }
 }
 
+TEST(NewRulesInASmallNetwork, WaitIfMostGoBackJustAsReportsAreDue) {
+  Scene scene({.honest_nodes = 7, .honest_relays = 7, .seats = 7, .term_epochs = 8, .first_rules = kOld});
+  scene.run_epochs(6);
+  for (Host host = 0; host < 5; ++host) scene.node(host).kill();
+  scene.simulation.disturb(kUntilHealed);
+  scene.run_to_close(-Timeouts(scene.simulation.shape.epoch_length).report_slack);
+  for (Host host = 0; host < 5; ++host) {
+    go_back(scene.node(host));
+    scene.node(host).start();
+  }
+  scene.run_epochs(2);
+  EXPECT_EQ(scene.state().rules, kOld);
+}
+
 // They draw tickets, as do the nodes that wait to signal, but have no time to measure. So their last signals stand.
 TEST_F(NewRules, SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue) {
   begin_notice(0, 5);

@@ -78,7 +78,7 @@ bool last_moment_is_unsafe(const Context& context, const Pool& pool) {
   const Census census = census_of(context, pool);
   // The others have yet to draw, and this node's clock is fast. So large an outage would stop the log before any
   // switch.
-  if (3 * census.alive_with_a_signal <= census.steady) return false;
+  if (3 * (census.steady - census.stragglers - census.dead_with_a_signal) <= census.steady) return false;
   const std::size_t least = least_pool(context.state.roster);
   return (10 * census.dead_with_a_signal > census.steady && 10 * census.stragglers > census.steady) ||
          (4 * census.alive_with_a_signal < 3 * least && 20 * census.alive_without > least);
