@@ -91,3 +91,16 @@ Meanwhile d50b9929 changed the rule, to mend a wrong verdict that [separate mach
 
 Six runs, three at a time on four cores of a machine with a load near 200, all failed. Seals took up to 53 s, and three runs never reached their end.
 Three of them were then run one at a time, and sealed within 3 s. Two passed, and [`third-odd_partitions` failed](bugs/faults-sway-a-small-hostile-network.md). `liars-power_cuts`, `liars-recovery` and `third-partitions` were not run again.
+
+## A rehearsal on a05650f5
+
+The machine had a load of 50 to 100 from other work.
+
+| Part | Result |
+|---|---|
+| The simulator, seeds 1 to 540 | Passed. 19 ended paused. |
+| The 66 scripts of earlier finds | Passed |
+| `liars-recovery` | Passed |
+| `liars-upgrade`, `few-side_by_side` | **Failed** at their first upgrade, since [the lab refused the release's plan](bugs/lab-cannot-resume-last-release.md). With that mended the second passed. The first **failed** in one epoch, which verified 90.8% where it needed 91.4, and in which nodes skipped probes and timed others in haste. |
+| `liars-power_cuts`, `third-partitions` | **Failed.** In each, one report that was sent 1.2 s before the close was refused. Load is the likely cause, but that was not shown. |
+| `third-odd_partitions` | **Failed,** which led to [one cause of its old failure](bugs/faults-sway-a-small-hostile-network.md). |

@@ -11,3 +11,6 @@ Status: unexplained
 - **Test.** None but these runs, which keep real time and draw new beacons. All had passed on bd056f55, under an earlier rule. They were not run again.
 - **With at most 15% colluding,** we could not bring it about under version 4. `FaultsAdmitNobody.ThatHaveJustEnded` follows refused founders and movers through five kinds of disturbed epoch in eight worlds, and none comes back.
 - **Again on 6a7f4dfe,** with version 4 and four cores for each run. `third-crashes` and `third-wild_clocks` passed. `third-odd_partitions` failed: six or seven honest relays that its twins verify were refused in epochs 7 and 13, and epoch 5, which had a fault, accepted two liars that they refuse.
+- **Traced on a05650f5,** from a node's explanations in another run of `third-odd_partitions`, which accepted two pairs of lying founders that its twins refused.
+  One pair got in through [a lost report](a-lost-report-joins-a-dissenter-to-liars.md), which needs no more colluders than those two, and is fixed.
+  The other claimed Sofia, 22 ms from its only honest witness, and passed for two epochs. Nobody was missing in the first, so that looks like a close case that noise decides. Made-up worlds with three hosts and three rifts never let such a pair in.
