@@ -22,15 +22,15 @@ So nearly every threshold trades one point of the honest for about two of the li
 | A stray's rift against founders is that of its best pair. | Up to 0.7 points, by kind of world | None seen |
 | [A main country's towns prove each other, and crowds there are common.](bugs/bad-routes-refuse-a-fleet-of-founders.md) | +22 / 0 and +64 / 0 | See the record. |
 
-## What is not yet in the rule
+## Parties and waiting
 
-[One patch](rule-4-founders/parties-and-waiting.patch) has both of these, with their tests.
+Waiting is [now in the rule](rule-4-founders-last.md), and parties are [a patch](rule-4-founders/parties.patch).
 
 **Parties.** A rift is mutual, so escorted liars object to the honest as the honest do to them. The accused are then both camps, who are as late as their objectors, and have the honest's proof.
 The patch sorts objectors by whom they accuse, and hears each party alone. It was the only option against liars with a far better ratio: -11 / -112, and -4 / -113 on 66 new cases.
 Those escorted launches went from 97.61 / 15.22 to 97.52 / 13.23. It was not tried against seats.
 With it, the arena's `late-denial` on seed 0 fell from 96.7% verified to 87.4%. In its seventh epoch, stallers get most of the US put in doubt, so that its towns cannot prove each other.
-That case passes with the patch on dd5499b9, which came later. The other suites have not been run on both together.
+That case passes with the patch on dd5499b9, which came later.
 
 **Waiting.** In a thin epoch, a remote town with no seat waits for its missing founders, and that leaves no record. `TwoWorlds.TheSurvivorsOfATownAtALaunchOrAFlood` then passes.
 Making every unproven town wait failed two tests, which demand that Madrid and Bucharest be verified in such an epoch.

@@ -9,7 +9,7 @@ Status: open
   - Missing founders dissent from a side if they are twice as many as it. Before, they had to outnumber its whole cohort (`ThinLaunch.DoesNotHandTheTownsOfTheMissingToAFewLiarsEach`).
   - Relays that answer but file no report never join two cohorts. Liars boasted of quick pairs with them. Each such tie was faint, but thousands together merged liars with the honest.
     In the machines' world that took 17.8% to about 4% (`Launch.ThatLosesAQuarterOfItsReportsJoinsNoLiarsToTheHonest`).
-- **Left.** Those 4%, where the world gives 0.7% with no loss. A flood in a town whose honest are all missing is a limit (`TwoWorlds.TheSurvivorsOfATownAtALaunchOrAFlood`).
+- **Left.** Those 4%, where the world gives 0.7% with no loss.
 - **Tried.** Not letting a good time with such a relay excuse its cohort made it worse, at 8.7%.
 - **Tests.** The one above, and `Launch.ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars`. That one's world accepts 2.0% with the loss and 2.9% without, so it does not isolate the fault.
-- **Tried under version 4.** Three ways to make towns wait for their missing founders. One mends the flood in a remote town, and [is a patch](../rule-4-founders-again.md#what-is-not-yet-in-the-rule).
+- **Tried under version 4.** Three ways to make towns wait for their missing founders. One is kept: a remote town without seats waits, for a day at most (`FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing`). Its honest survivors wait too.

@@ -11,4 +11,4 @@ Known issue: Under 95% of the honest are verified | Colluders dispute or ignore 
 ## Through the alarm at a launch
 
 A model had 280 founders in Frankfurt claim Malta, Casablanca, Cairo and Algiers, on routes fitted to real ones. They were refused, but only 92.4% of the honest were verified, against 99.7% without them, and that lasted for all 30 epochs.
-By reading, `raise_alarm` is global, so small cohorts on every continent then need proof. No mend has been tried, and this form has no test of its own.
+By reading, `raise_alarm` is global, so small cohorts on every continent then need proof. [Three mends](../rule-4-founders-last.md#the-alarm) were tried, and none was kept. `Founders.InAFewLateTownsCostThePunctualNothing` is expected to fail.

@@ -12,4 +12,4 @@ Known issue: Far liars are verified | They are founders, and colluders also have
 
 Five ways to hold escorted founders to more were tried. Each cost about as many of the honest as it refused liars, or more. [The attempts](../rule-4-founders.md) have the figures.
 
-Hearing each party of objectors alone does better, and [is a patch](../rule-4-founders-again.md#what-is-not-yet-in-the-rule). `Founders.WithEscortsCannotBorrowTheProofOfThoseWhomTheyAccuse` shows what it mends.
+Hearing each party of objectors alone [is a patch](../rule-4-founders/parties.patch) (`Founders.WithEscortsCannotBorrowTheProofOfThoseWhomTheyAccuse`). In [24 escorted launches](../rule-4-founders-last.md) that took the accepted share from 67% to 60%, for 0.16 points of the honest. It was not kept, since `preview` then misses the bounds of two tests by one join each.

@@ -9,24 +9,32 @@
 namespace driftway::rule4 {
 namespace {
 
-// Well over the median of what is added to kept pairs, which long routes may have more of. Pairs abroad are left out,
-// since the fault of one large country can slow most of them.
-Changes::Noise noise_of(const Evidence& evidence) {
+// By band, the middle relay's median of what is added to its kept pairs.
+Changes::Noise added_to_most(const Evidence& evidence, bool abroad_too) {
   std::array<std::vector<Ticks>, Changes::Noise{}.size()> added;
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     std::array<boost::container::small_vector<Ticks, kSlots>, added.size()> own;
     for (const Timing& timing : evidence.timings_of(relay)) {
-      if (timing.has_past() && timing.said != kSilence && !timing.abroad)
+      if (timing.has_past() && timing.said != kSilence && (abroad_too || !timing.abroad))
         own[Changes::band_of(timing)].push_back(timing.said - timing.best);
     }
     for (std::size_t band = 0; band < own.size(); ++band) {
       if (const auto middle = scoring::quantile(std::move(own[band]), 2)) added[band].push_back(*middle);
     }
   }
+  Changes::Noise middles{};
+  std::ranges::transform(added, middles.begin(),
+                         [](const std::vector<Ticks>& band) { return scoring::quantile(band, 2).value_or(0); });
+  return middles;
+}
+
+// Well over what is added to most kept pairs, which long routes may have more of. Both the pairs within countries and
+// all pairs must show it. The fault of one large country can slow most pairs abroad, and colluders can be most of the
+// few relays that have long pairs at home.
+Changes::Noise noise_of(const Evidence& evidence) {
   Changes::Noise noise{};
-  std::ranges::transform(added, noise.begin(), [](const std::vector<Ticks>& band) {
-    return std::max<Ticks>(2 * scoring::quantile(band, 2).value_or(0), 0);
-  });
+  std::ranges::transform(added_to_most(evidence, false), added_to_most(evidence, true), noise.begin(),
+                         [](Ticks at_home, Ticks anywhere) { return 2 * std::max(std::min(at_home, anywhere), 0); });
   // A long route crosses the same lines as a short one.
   for (std::size_t band = 1; band < noise.size(); ++band) noise[band] = std::max(noise[band], noise[band - 1]);
   return noise;
@@ -126,6 +134,16 @@ bool has_been_in_town(const Evidence& evidence, std::uint32_t relay) {
   });
 }
 
+// Toward its region abroad, it beats the fastest curve several times as often as true claims do.
+bool is_hasty_abroad(const Evidence& evidence, std::uint32_t relay) {
+  Mean hasty;
+  for (const Timing& timing : evidence.timings_of(relay)) {
+    if (timing.abroad && timing.km >= kNextKm && timing.km < kRegionKm)
+      hasty.add(timing.raw < evidence.fastest(timing.km) ? kWhole : 0, kVoice);
+  }
+  return hasty.share() > kColluders / 2;
+}
+
 }  // namespace
 
 // Each round hardly hears those whom the last suspects more, so a relay is not blamed for its partners' moves.
@@ -162,25 +180,35 @@ Changes::Changes(const Evidence& evidence)
   estranged_ = map_indices(evidence.size(), [&](std::uint32_t relay) { return count_estranged(relay); });
 }
 
-// The relays for which its far slower pairs stand. Partners are drawn evenly within a town, so colluders cannot make
-// that more than they are by choosing their towns. Against chance, a town counts only if most of its pairs are slower,
-// and no one pair or town counts for much.
+// The relays for which its far slower pairs stand. Its own partners are drawn evenly within a town, so colluders cannot
+// make that more than they are by choosing their towns. Pairs that others impose cannot outvote its own.
+// Against chance, a town counts only if most of its pairs are slower, and no one pair or town counts for much.
 std::int64_t Changes::count_estranged(std::uint32_t seat) const {
-  boost::container::small_flat_map<std::uint32_t, std::pair<std::int64_t, std::int64_t>, kSlots> by_town;
+  struct Count {
+    std::int64_t slower = 0;
+    std::int64_t pairs = 0;
+    std::int64_t own_lead = 0;
+  };
+  boost::container::small_flat_map<std::uint32_t, Count, kSlots> by_town;
   for (const Timing& timing : evidence_.timings_of(seat)) {
     if (!timing.heard || !timing.has_past() || is_set_aside(seat, timing)) continue;
-    auto& [slower, pairs] = by_town[evidence_.towns.town_of[timing.partner]];
-    slower += is_far_slower(timing.slower(), timing) ? 1 : 0;
+    auto& [slower, pairs, own_lead] = by_town[evidence_.towns.town_of[timing.partner]];
+    const bool has_gone = is_far_slower(timing.slower(), timing);
+    slower += has_gone ? 1 : 0;
     ++pairs;
+    if (!timing.imposed && timing.km >= kNextKm) own_lead += has_gone ? 1 : -1;
   }
   std::int64_t estranged = 0;
+  std::int64_t lead = 0;
   for (const auto& [town, count] : by_town) {
-    const auto [slower, pairs] = count;
-    if (2 * slower > pairs)
-      estranged += std::min(slower * evidence_.turnouts[town] / pairs,
-                            times(evidence_.size(), std::min(slower * kCrowd, kColluders / 2)));
+    const auto [slower, pairs, own_lead] = count;
+    if (2 * slower <= pairs) continue;
+    lead += own_lead;
+    if (own_lead < 0) continue;
+    estranged += std::min(slower * evidence_.turnouts[town] / pairs,
+                          times(evidence_.size(), std::min(slower * kCrowd, kColluders / 2)));
   }
-  return estranged;
+  return lead < 0 ? 0 : estranged;
 }
 
 // It has moved if many of its pairs with other towns are slower, or twice as many of those that told against any one
@@ -313,9 +341,20 @@ void Changes::find_faults(std::span<const Shift> shifts, bool of_seats) {
       if (evidence_.relays[relay].seated != of_seats) continue;
       in_fault[relay] = evidence_.country(relay) == country;
       is_spared[relay] = in_fault[relay] && shifts[relay].same_abroad;
-      is_expatriate_[relay] = is_spared[relay] && !has_been_in_town(evidence_, relay);
     }
+    find_expatriates(town);
   }
+}
+
+// A town can keep its witnesses from ever having a short pair there, by padding. So that alone explains only a few.
+void Changes::find_expatriates(std::uint32_t town) {
+  std::vector<std::uint32_t> unexplained;
+  for (const std::uint32_t relay : evidence_.towns.relays[town]) {
+    if (!is_spared[relay] || has_been_in_town(evidence_, relay)) continue;
+    is_expatriate_[relay] = is_hasty_abroad(evidence_, relay);
+    if (!is_expatriate_[relay]) unexplained.push_back(relay);
+  }
+  for (const std::uint32_t relay : unexplained) is_expatriate_[relay] = unexplained.size() < kChance;
 }
 
 // A fault's delay is taken off. Being quick earns little, since a liar at a hub is quick toward most of the world.

@@ -88,6 +88,7 @@ class Changes {
   Shift borders_of(std::uint32_t relay) const;
   Ticks delay_abroad(std::uint32_t relay) const;
   void find_faults(std::span<const Shift> shifts, bool of_seats);
+  void find_expatriates(std::uint32_t town);
 
   const Evidence& evidence_;
   CheckedVector<bool> denies_ = CheckedVector<bool>(evidence_.size());

@@ -44,6 +44,7 @@ class Court {
       find_unmet(side);
     }
     weigh_dissent();
+    for (const Side& side : cohorts.sides) find_dominance(side);
     believe();
     if (evidence.may_all_collude(std::ranges::count(result_.believed, 1))) believe_all();
     for (const bool is_first : {true, false}) {
@@ -269,9 +270,12 @@ class Court {
     return [this, cohort](const Timing& timing) { return cohorts_.cohort_of[timing.partner] == cohort ? 0 : kWhole; };
   }
   // A party to a dispute could make its opponents seem late, so it is hardly heard unless other towns prove it.
+  // So could the towns around a dominant cohort.
   Word word_on(std::span<const std::uint32_t> relays) {
     const OtherTowns::Heed is_outside = outside(cohorts_.cohort_of[relays.front()]);
-    return other_towns_.word_on(relays, [&](const Timing& timing) {
+    const bool is_dominated = is_dominated_[evidence_.towns.town_of[relays.front()]];
+    return other_towns_.word_on(relays, [&](const Timing& timing) -> Share {
+      if (is_dominated && timing.km < kReachKm && !is_anchor(cohorts_.cohort_of[timing.partner])) return 0;
       const Charge& charge = result_.of_cohort[cohorts_.cohort_of[timing.partner]];
       return times(is_outside(timing), std::max(kWhole - ramp(charge.dissent - charge.proof, kFaint), kColluders));
     });
@@ -330,7 +334,7 @@ class Court {
   }
 
   // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent is remembered while enough of
-  // its authors are silenced.
+  // its authors are silenced. One without a report may be in the cohort merely because that calls it quick.
   void weigh_dissent() {
     const std::size_t sides = cohorts_.sides.size();
     std::vector<Share> against(sides);
@@ -361,7 +365,8 @@ class Court {
       if (remembered > 0) {
         const auto quiet = std::ranges::count_if(
             evidence_.towns.relays[evidence_.towns.town_of[relays.front()]], [&](std::uint32_t witness) {
-              return changes_.is_silenced(witness) && cohorts_.cohort_of[witness] != cohorts_.sides[side].cohort;
+              return changes_.is_silenced(witness) &&
+                     (cohorts_.cohort_of[witness] != cohorts_.sides[side].cohort || !evidence_.relays[witness].filed);
             });
         remembered =
             times(remembered, ramp(kWhole * quiet + (changes_.kinds[relays.front()] == Kind::kNew ? against[side] : 0),
@@ -381,10 +386,30 @@ class Court {
     return std::ssize(towns);
   }
 
-  // No other town watches it, it is most of its country, and it is far too large for so lonely a place.
+  std::int64_t least_crowd() const { return std::max<std::int64_t>(kLargeTown, times(evidence_.size(), kCrowd)); }
+
+  // A disputed cohort's founders in one place may outnumber all other witnesses within kFalseKm by a whole crowd.
+  // Whoever brought those could have brought the towns around too.
+  void find_dominance(const Side& side) {
+    if (size_of(side.cohort) <= least_crowd() || 2 * result_.of_cohort[side.cohort].dissent < kWhole) return;
+    const std::int64_t region = chord_squared(Kilometres{kFalseKm});
+    const std::int64_t next_door = chord_squared(Kilometres{kNextKm});
+    std::int64_t lead = 0;
+    for (const Side& other : cohorts_.sides) {
+      const std::int64_t apart = chord_squared(place_of(side), place_of(other));
+      const bool is_of_crowd =
+          other.cohort == side.cohort && apart < next_door && changes_.kinds[other.relays.front()] == Kind::kNew;
+      if (apart < region) lead += (is_of_crowd ? 1 : -1) * std::ssize(other.relays);
+    }
+    if (lead <= least_crowd()) return;
+    is_dominant_[side.cohort] = true;
+    is_dominated_[evidence_.towns.town_of[side.relays.front()]] = true;
+  }
+
+  // No other town watches it, it is most of its country, and it is far too large for so lonely a place. Towns nearby
+  // excuse less of that if it is dominant, and still disputed once they are heard.
   bool is_flood(std::uint32_t cohort) {
-    const std::int64_t most = std::max<std::int64_t>(kLargeTown, times(evidence_.size(), kCrowd));
-    if (size_of(cohort) <= most) return false;
+    if (size_of(cohort) <= least_crowd()) return false;
     const std::uint32_t first = cohorts_.members[cohort].front();
     const auto is_compatriot = [&](const Subject& other) {
       return other.standing.witness && other.claim.country == evidence_.country(first);
@@ -394,7 +419,9 @@ class Court {
     const auto is_near = [&, reach = chord_squared(Kilometres{kReachKm})](const Point& centre) {
       return chord_squared(place, centre) < reach;
     };
-    return size_of(cohort) > most * std::ranges::count_if(evidence_.towns.centres, is_near) &&
+    const std::int64_t towns = std::ranges::count_if(evidence_.towns.centres, is_near);
+    const bool is_disputed = is_dominant_[cohort] && result_.of_cohort[cohort].dissent >= kFaint;
+    return size_of(cohort) > least_crowd() * (is_disputed ? std::min<std::int64_t>(towns, 2) : towns) &&
            !other_towns_.watch(cohorts_.members[cohort], provers_of(cohort));
   }
 
@@ -423,9 +450,10 @@ class Court {
   }
 
   // Where most of a country is disputed, its other towns may only lack the honest witnesses to dissent. So they prove
-  // nothing, unless the disputed are more than can collude.
+  // nothing, unless the disputed are more than can collude. Only an anchor proves a dominant cohort.
   OtherTowns::Heed provers_of(std::uint32_t cohort) {
-    return [this, is_outside = outside(cohort)](const Timing& timing) {
+    return [this, cohort, is_outside = outside(cohort)](const Timing& timing) -> Share {
+      if (is_dominant_[cohort] && !is_anchor(cohorts_.cohort_of[timing.partner])) return 0;
       const std::int64_t lead = timing.abroad ? 0 : leads_[evidence_.country(timing.partner)];
       return lead > 0 && evidence_.may_all_collude(lead) ? 0 : is_outside(timing);
     };
@@ -520,7 +548,9 @@ class Court {
   std::vector<Word> stray_words_ = std::vector<Word>(evidence_.size());         // By relay.
   CheckedVector<bool> is_disputed_ = std::vector<bool>(cohorts_.sides.size());  // By side.
   CheckedVector<bool> is_watched_ = CheckedVector<bool>(cohorts_.size());       // By cohort, once it is disputed.
-  boost::container::flat_map<Country, std::int64_t> leads_;  // Of its disputed witnesses over the rest.
+  boost::container::flat_map<Country, std::int64_t> leads_;                 // Of its disputed witnesses over the rest.
+  CheckedVector<bool> is_dominant_ = CheckedVector<bool>(cohorts_.size());  // By cohort.
+  CheckedVector<bool> is_dominated_ = CheckedVector<bool>(evidence_.towns.size());  // By town.
   Charges result_;
   OtherTowns other_towns_;
 };

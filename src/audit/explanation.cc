@@ -43,6 +43,7 @@ class Transcript {
     if (seems_to_win && seen.obstacle == Explanation::Obstacle::kNone && !hearing_.passes[relay]) {
       seen.obstacle = Explanation::Obstacle::kRationed;
     }
+    if (hearing_.must_wait(relay)) seen.obstacle = Explanation::Obstacle::kUntried;
     if (hearing_.objected[relay]) {
       seen.obstacle = Explanation::Obstacle::kObjection;
       std::ranges::unique_copy(hearing_.objectors[evidence.towns.town_of[relay]], std::back_inserter(seen.objectors));

@@ -54,6 +54,7 @@ struct Explanation {
     kRationed,    // It won its vote only narrowly, and its town has all the narrow winners that it may have.
     kPastVotes,   // It won this vote, but not the mean of its last ones.
     kJury,        // Its jurors could tell its claim from a far place, and too few did.
+    kUntried,     // So many founders of its town are missing that they could have dissented.
     kObjection    // Its town objects to it, or to too many like it.
   };
 

@@ -207,6 +207,7 @@ Reason reason_of(const Hearing& hearing, const Proofs& proofs, std::uint32_t rel
   if (!seen.valid) return Reason::kOutsideCountry;
   if (!seen.up) return seen.asked ? Reason::kOffline : Reason::kTooFewWitnesses;
   if (proofs.beats_light(relay)) return Reason::kContradicted;
+  if (hearing.must_wait(relay)) return Reason::kTooFewWitnesses;
   if (hearing.passes[relay]) return hearing.objected[relay] ? Reason::kContested : Reason::kSupported;
   if (hearing.cohorts.cohort_of[relay] != Cohorts::kNone && hearing.charges.believed[relay] == 0)
     return Reason::kContested;

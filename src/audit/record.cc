@@ -71,7 +71,7 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
   standing.lapse = verified ? 0 : one_more(standing.lapse);
   standing.unheard = hearing.evidence.relays[relay].filed ? 0 : one_more(standing.unheard);
   standing.renumbered &= !verified;
-  if (standing.absences > 0) {  // An epoch without evidence costs a witness nothing else.
+  if (standing.absences > 0 || hearing.must_wait(relay)) {  // An epoch without evidence costs a witness nothing else.
     if (!standing.witness) standing.streak = 0;
     return standing;
   }

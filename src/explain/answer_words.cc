@@ -114,6 +114,11 @@ class AnswerTeller : Teller {
           "all the witnesses of its region, so that friends cannot be most of them, and too few found it fast enough.",
           claim, jurors());
       advise_on_slowness();
+    } else if (account_.obstacle == Explanation::Obstacle::kUntried) {
+      say("Unverified: only its own town supports its claim, {}, and many of that town's founders have not yet been "
+          "heard. They might dispute it.",
+          claim);
+      advise("Keep it running. It is judged when they are back, or after a day without them.");
     } else if (is_mostly_too_fast()) {
       answer_too_fast("Unverified", claim);
     } else if (was_passed_over()) {

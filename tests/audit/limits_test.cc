@@ -76,7 +76,8 @@ TEST_F(TwoWorlds, TheSurvivorsOfATownAtALaunchOrAFlood) {
   const Relays town = network.founders(100, kJohannesburg);
   run({.trouble_ms = kCutOffMs}, {.liars = town, .host = kFrankfurt, .trouble_ms = kCutOffMs},
       offline(either(lost, every(3, abroad))));
-  KNOWN_BUG("a-thin-first-epoch-seats-liars", network.verified(town) == 0);
+  EXPECT_EQ(network.verified(town), 0);
+  EXPECT_EQ(network.least_verified(network.after(abroad)), 120) << "once the missing are back";
 }
 
 TEST_F(TwoWorlds, TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage) {

@@ -1,6 +1,7 @@
 // What docs/verdict.md says must hold, in worlds, places and sizes that a seed draws.
 #include "audit/locate_region.h"
 #include "tests/audit/random_world.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule4 {
 namespace {
@@ -15,6 +16,58 @@ TEST_P(FaultsAdmitNobody, ThatMoversFeign) {
   ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
   network.hide(movers, one_of(std::array{kNewYork, kSingapore, kLosAngeles}));
   EXPECT_EQ(network.most_verified(movers, 3, out_of(movers, later_by(ms(15, 40)))), 0);
+}
+
+// The honest share a room, but are too few to draw each other. Their neighbours have always answered them late.
+TEST_P(FaultsAdmitNobody, ThatMoversFeignAfterPaddingTowardSeveralWitnesses) {
+  const Claim town = one_of(kBorderTowns);
+  const Relays honest = network.founders(number(4, 5), town);
+  const Relays movers = network.escorts(number(110, 150), town);
+  const Tamper never_meet = inside(honest, unasked);
+  ASSERT_EQ(network.least_verified(movers, 3, never_meet + between(honest, movers, later_by(9))), std::ssize(movers));
+  EXPECT_EQ(network.most_verified(movers, 2, never_meet + out_of(network.hide(movers, kNewYork), later_by(40))), 0);
+}
+
+// Colluders elsewhere have each drawn one of the honest at some time, and have kept that pair by going offline.
+TEST_P(FaultsAdmitNobody, ThatColludersFeignOnPairsThatTheyHaveKept) {
+  constexpr std::size_t kSlotOfTheirRing = 29;
+  const Relays honest = network.founders(5, kAthens);
+  const Relays movers = network.escorts(15, kAthens);
+  for (const Claim& city : {kWarsaw, kVienna, kLondon, kParis, kBerlin, kZurich}) network.escorts(25, city);
+  const Relays keepers = network.after(movers);
+  ASSERT_EQ(network.least_verified(movers, 2), 15);
+  for (const std::uint32_t keeper : keepers) {
+    const std::uint32_t witness = honest[keeper % 5];
+    network.subjects[keeper].standing.panel[kSlotOfTheirRing] =
+        Slot::of(network.subjects[witness].standing.tag, network.time(keeper, witness).units / Slot::kStep);
+  }
+  EXPECT_EQ(network.most_verified(movers, 2, between(either(keepers, movers), honest, later_by(40))), 0);
+}
+
+TEST(Movers, AreRefusedWhileTheUplinkOfThoseWhoStayIsSlow) {
+  Network network(50);
+  const Relays honest = network.in(kReykjavik);
+  const Relays movers = network.escorts(30, kReykjavik);
+  ASSERT_EQ(network.least_verified(movers, 3), 30);
+  network.hide(movers, kFrankfurt);
+  ASSERT_EQ(Network(network).most_verified(movers, 2), 0);
+  const Tamper uplink = between(honest, all_but(either(honest, movers)), later_by(15));
+  KNOWN_BUG("a-slow-uplink-admits-movers", network.most_verified(movers, 2, uplink) == 0);
+}
+
+// Few others have long pairs within one country, so those of the movers are most of them.
+TEST_P(FaultsAdmitNobody, ThatMoversFeignAsCongestionBetweenTheirOwnTowns) {
+  for (std::int16_t north = 340; north <= 460; north += 30) {
+    for (const std::int16_t east : std::array<std::int16_t, 6>{-1120, -1080, -1040, -1000, -960, -920})
+      network.escorts(number(5, 6), Claim{{'U', 'S'}, {north, east}});
+  }
+  const Relays movers = network.after(elsewhere);
+  ASSERT_GT(network.least_verified(movers, 3), std::ssize(movers) * 9 / 10);
+  const Tamper congestion = [&, added = ms(80, 150)](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const Kilometres apart = distance(network.subjects[from].claim.position, network.subjects[to].claim.position);
+    if (among(movers, from) && among(movers, to) && apart.value >= 300) delay(time, added);
+  };
+  EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 2, congestion), 0);
 }
 
 TEST_P(FaultsAdmitNobody, ThatTakeAwayWitnessesReportsOrSpeed) {
@@ -54,6 +107,16 @@ TEST_P(FaultsAdmitNobody, ThatHaveJustEnded) {
       ++number;
     }
   }
+}
+
+// The town's only honest witness is refused with the liars, who boast that it is quick. Then its report is lost.
+TEST_P(FaultsAdmitNobody, ThatLoseTheReportOfAWitnessWhomLiarsCallQuick) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays honest = network.founders(1, town);
+  const Relays liars = network.liars(2, town, one_of(std::array{kFrankfurt, kNewYork, kMontreal}));
+  const Tamper boast = reports(liars, honest, exactly(Milliseconds{ms(1, 4)}));
+  ASSERT_EQ(network.most_verified(liars, ms(1, 6), boast), 0);
+  EXPECT_EQ(network.most_verified(liars, 3, boast + reports(honest, anybody(), unasked)), 0);
 }
 
 // The movers keep their times toward other towns. The honest are on lines of their own, and are soon unlisted.
@@ -307,6 +370,24 @@ TEST_P(HarmIsInProportion, ToOverlappingRestartsInATownThatIsTooLargeToCollude) 
 
 struct SmallChangesAreNoMove : RandomWorld {};
 INSTANTIATE_TEST_SUITE_P(Seed, SmallChangesAreNoMove, seeds());
+
+TEST(QuickerRoutes, LeaveNoMoveBehindWhenTheyEnd) {
+  Network network(50, {100, 160});
+  const Relays town = network.founders(100, kMadrid);
+  const std::ptrdiff_t most = 90;
+  ASSERT_GT(network.least_verified(town, 2), most);
+  network.run(1, out_of(town, scaled_to(85)));
+  KNOWN_BUG("a-quick-spell-becomes-the-standard", network.least_verified(town, 4) > most);
+}
+
+// A pair of two such lines gains as much as a move would add.
+TEST_P(SmallChangesAreNoMove, WhenManyHomesHaveAnEvening) {
+  network.routes = {60, 160};
+  network.run(3);
+  const auto before = network.verified(elsewhere);
+  KNOWN_BUG("an-evening-refuses-the-homes",
+            network.least_verified(elsewhere, 2, slow_lines(every(4, elsewhere), 10)) >= before * 95 / 100);
+}
 
 TEST_P(SmallChangesAreNoMove, OfAProvidersUplink) {
   const Relays provider = network.founders(number(80, 160), one_of(std::array{kWarsaw, kHelsinki, kMadrid, kMontreal}));
