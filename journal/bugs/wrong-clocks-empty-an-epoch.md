@@ -8,7 +8,7 @@ Status: limit
   The cost: an epoch that is really overdue, as after all machines slept, closes up to a minute later. And a clock is shown to be fast only 85 s after such a leap, where it took 25 s.
 - **Also fixed** is one slow clock beside f false lists. The member states the logged close if its steady clock says that it is due, and f + 1 other seats have it within reach. Neither holds for a close that is being given up.
   `Cutoff.OneSlowClockBesideFFalseListsEmptiesNoEpoch` fails without it. It does not help a member that opened the epoch over 5 minutes late, as after a restart.
-- **The limit.** A quorum's step forward that is smaller, lasts longer, or spans the close still closes the epoch early or sets a wrong next close, and a list cannot be taken back.
+- **The limit at first.** A quorum's step forward that is smaller, lasts longer, or spans the close still closes the epoch early or sets a wrong next close, and a list cannot be taken back.
   Assumption C said that clocks agree with each other, which clocks that step together do. It now says that they are right.
 - **What follows from a wrong close in the log** is a choice between two harms. One epoch can last 95 minutes after clocks are put right, because senders go by a close that is within reach. Nodes probe for the earlier time in it, and a fresh verdict can look expired.
   The other choice is to close before the time that the log has announced, and that refuses reports which their senders handed in on time.

@@ -228,8 +228,8 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   Mean next_door;  // Those of them that its own country cannot stack.
   for_kept_pairs(relay, [&](const Timing& timing, bool slower, std::int32_t voice) {
     outside.add(slower ? kWhole : 0, voice);
-    deep.add(is_far_slower(timing.said, timing) ? kWhole : 0, voice);
-    deep_by_own_word.add(is_far_slower(timing.told, timing) ? kWhole : 0, voice);
+    deep.add(is_far_slower(without_queue(timing.said, timing), timing) ? kWhole : 0, voice);
+    deep_by_own_word.add(is_far_slower(without_queue(timing.told, timing), timing) ? kWhole : 0, voice);
     if (timing.km < kRegionKm) in_region.add(slower ? kWhole : 0, kVoice);
     if (timing.km >= kFarKm) deep_afar.add(is_far_slower(timing.told, timing) ? kWhole : 0, kVoice);
     if (timing.km < kRegionKm && (timing.abroad || evidence_.relays[relay].in_large_country))

@@ -81,6 +81,11 @@ class Changes {
   bool is_likelier_mover(std::uint32_t relay, std::uint32_t other) const {
     return kinds[relay] == Kind::kMoved && shifted[relay] > times(shifted[other], kSlack);
   }
+  // Less what the partner's line adds to all of its pairs, beyond the hour's noise.
+  Ticks without_queue(Ticks time, const Timing& timing) const {
+    if (time == kSilence || !has_queue(timing.partner)) return time;
+    return time - std::max(queues_[timing.partner] - noise_[band_of(timing)], 0);
+  }
   std::int64_t count_estranged(std::uint32_t seat) const;
   Shift shift_of(std::uint32_t relay) const;
   void for_kept_pairs(std::uint32_t relay, const auto& visit) const;

@@ -385,8 +385,7 @@ TEST_P(SmallChangesAreNoMove, WhenManyHomesHaveAnEvening) {
   network.routes = {60, 160};
   network.run(3);
   const auto before = network.verified(elsewhere);
-  KNOWN_BUG("an-evening-refuses-the-homes",
-            network.least_verified(elsewhere, 2, slow_lines(every(4, elsewhere), 10)) >= before * 95 / 100);
+  EXPECT_GE(network.least_verified(elsewhere, 2, slow_lines(every(4, elsewhere), 10)), before * 95 / 100);
 }
 
 TEST_P(SmallChangesAreNoMove, OfAProvidersUplink) {

@@ -1,7 +1,7 @@
 add_executable(audit_vectors vectors.cc)
 set_target_properties(audit_vectors PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(audit_vectors PRIVATE driftway_rule1 driftway_rule3 Threads::Threads)
-foreach(version 1 2 3)
+foreach(version 1 2 3 4)
   add_test(NAME Vectors.OfVersion${version}AreReproduced
            COMMAND sh -c "\"$0\" ${version} 4 | diff \"$1\" -" $<TARGET_FILE:audit_vectors>
                    ${CMAKE_CURRENT_SOURCE_DIR}/version${version}.txt)
