@@ -66,6 +66,17 @@ TEST(Founders, AreNotProvedByEmptyPlacesThatOutnumberThem) {
   KNOWN_BUG("thinly-watched-towns-are-taken", network.most_verified(liars, 1, routes) == 0);
 }
 
+// The few find the rest of their town far away, as they would a flood that has brought the towns around it.
+TEST(Founders, OfAnHonestHubOutlastAFewOnBadRoutes) {
+  Network network(250, Network::kTypical);
+  const Claim town = kInland.back();
+  const Relays few = network.founders(9, town);
+  const Relays hub = network.founders(700, town);
+  for (const Claim& place : ring_around(town)) network.founders(25, place);
+  const Tamper routes = inside(network.after(few), scaled_to(80)) + between(few, hub, later_by(45));
+  KNOWN_BUG("a-few-dissenters-refuse-a-dominant-hub", network.least_verified(hub, 2, routes) > 600);
+}
+
 // No other town proves the inland ones.
 TEST(Founders, InAFewLateTownsCostThePunctualNothing) {
   Network network(70, Network::kTypical);
