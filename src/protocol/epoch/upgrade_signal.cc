@@ -13,7 +13,7 @@ namespace {
 // Eight bits just above a ticket's rank. Random ones match once in 256 times.
 constexpr std::uint64_t kWillSignal = std::uint64_t{0xff} << 2;
 
-constexpr Topic kTickets{Kind::kNonce};
+constexpr Topic kDrawnTickets{Kind::kNonce};
 
 constexpr std::uint32_t kEpochsWatched = 6;
 // The draw goes by the signals of the last epoch but one, or of the one before if a stall has left that empty.
@@ -44,8 +44,8 @@ struct Census {
 Census census_of(const Context& context, const Pool& pool) {
   const State& state = context.state;
   std::map<std::uint32_t, bool> signal_of_the_living;
-  for (const std::uint32_t slot : pool.held(kTickets).members()) {
-    const auto ticket = body_of<Ticket>(pool.find(kTickets, slot)->bytes);
+  for (const std::uint32_t slot : pool.held(kDrawnTickets).members()) {
+    const auto ticket = body_of<Ticket>(pool.find(kDrawnTickets, slot)->bytes);
     if (const auto relay = context.relay_with(signer_of_ticket(context, slot)))
       signal_of_the_living[relay->value] |= (ticket.value & kWillSignal) == kWillSignal;
   }
