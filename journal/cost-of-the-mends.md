@@ -41,3 +41,14 @@ These runs had 9,000 relays on 100 nodes, epochs of 60 s and 25 s of warm-up. Ev
 | CPU for the whole run | 2,426 to 2,538 s | 2,633 to 2,734 s |
 | Verified | 97.4 to 97.6% | 96.8 to 96.9% |
 | Accepted | 0.3% | 0.3 to 0.7% |
+
+## With all of them, at 205456d5
+
+These runs were like the last.
+
+| Figure | 6fb40cba | With the mends |
+|---|---|---|
+| The slowest node served after | 1.62, 1.66, 1.73 s | 1.48, 1.73, 1.94 s |
+| CPU for the whole run | 2,530 to 2,605 s | 2,635 to 2,832 s |
+| Verified | 97.4 to 97.5% | 96.9% |
+| Accepted | 0.3% | 0.3 to 0.5% |

@@ -12,4 +12,4 @@ Status: open
 - **Left.** Those 4%, where the world gives 0.7% with no loss.
 - **Tried.** Not letting a good time with such a relay excuse its cohort made it worse, at 8.7%.
 - **Tests.** The one above, and `Launch.ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars`. That one's world accepts 2.0% with the loss and 2.9% without, so it does not isolate the fault.
-- **Tried under version 4.** Three ways to make towns wait for their missing founders. One is kept: a remote town without seats waits, for a day at most (`FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing`). Its honest survivors wait too.
+- **Tried under version 4.** Three ways to make towns wait for their missing founders. One is kept: a remote town without seats [waits](a-thin-launch-waits-for-good.md) (`FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing`). Its honest survivors wait too.

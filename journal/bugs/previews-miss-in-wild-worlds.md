@@ -10,6 +10,6 @@ Status: open
 
 ## Since the rule weighs a word by the liars that it would take
 
-The test now reaches nine in ten, and demands that. Nothing in `preview` changed, and the margin is thin, so other worlds may still miss.
+The test then reached nine in ten. Nothing in `preview` changed, and the margin is thin, so other worlds may still miss.
 Joiners at any place still do: `Joins.AnywhereHaveThePreviewedStatusInWildWorlds` is the expected failure.
 - **Since [the mend for evenings](an-evening-refuses-the-homes.md),** `Joins.HaveThePreviewedStatusInWildWorlds` misses too, with 215 of 240.

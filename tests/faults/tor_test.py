@@ -148,11 +148,11 @@ class TorTest(MirrorsTest):
         for user in range(STREAMS):
             self.assertTrue(until(lambda user=user: tor.reaches("127.0.0.1", self.port, str(user)), 60))
         listed = out.read_text().split()[-1].split(",")
-        exits = re.findall(
-            r"\$(\w{40})\S* [^$]*SOCKS_USERNAME=\"\d", tor.ask("GETINFO circuit-status").replace(",$", " $")
-        )
+        status = tor.ask("GETINFO circuit-status")
+        # Until a circuit is built, the last hop that Tor names is not its exit.
+        exits = re.findall(r'(?m)^\d+ BUILT \S*\$(\w{40})[^,\s]* .*SOCKS_USERNAME="\d', status)
         self.assertGreaterEqual(len(exits), STREAMS)
-        self.assertLessEqual({self.network.address_of[each] for each in exits}, set(listed))
+        self.assertLessEqual({self.network.address_of[each] for each in exits}, set(listed), status)
 
     @known_bug("tor-extends-spare-circuits")
     def test_no_third_hop_of_an_onion_circuit_leaves_the_middle_list(self):
