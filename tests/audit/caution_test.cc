@@ -8,7 +8,8 @@ namespace {
 TEST(Congestion, OfLongRoutesWithinCountriesIsNoMove) {
   Network network(50);
   const Relays cities = network.all();
-  for (std::int16_t east = -1050; east <= -850; east += 50) network.founders(50, Claim{{'U', 'S'}, {400, east}});
+  for (const std::int16_t east : std::array<std::int16_t, 5>{-1050, -1000, -950, -900, -850})
+    network.founders(50, Claim{{'U', 'S'}, {400, east}});
   const Relays inland = network.after(cities);
   ASSERT_GT(network.least_verified(inland, 3), 225);
   const Tamper congestion = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
