@@ -104,3 +104,13 @@ The machine had a load of 50 to 100 from other work.
 | `liars-upgrade`, `few-side_by_side` | **Failed** at their first upgrade, since [the lab refused the release's plan](bugs/lab-cannot-resume-last-release.md). With that mended the second passed. The first **failed** in one epoch, which verified 90.8% where it needed 91.4, and in which nodes skipped probes and timed others in haste. |
 | `liars-power_cuts`, `third-partitions` | **Failed.** In each, one report that was sent 1.2 s before the close was refused. Load is the likely cause, but that was not shown. |
 | `third-odd_partitions` | **Failed,** which led to [one cause of its old failure](bugs/faults-sway-a-small-hostile-network.md). |
+
+## The check of 205456d5
+
+**It did not pass.** [guarantees.md](../docs/guarantees.md#last-check) has the results. The real-time parts ran together on 22, 5 and 5 cores. Simulations and two sanitizers' builds ran at low priority on the same cores, and the load reached 380. That was a mistake, since it leaves the cause of their failures open.
+
+- **Seed 500204.** Two of four seats lost their stores, and one was later rolled back to an image from after that loss. `Checker::on_rollback` takes every image to bring the tickets back, so it counted one lost seat and did not excuse the pause.
+- **Seed 500249.** One node was restored and another took in a seated relay, in epoch 0. The checker keeps the blank ticket by host, and so took the second for its holder. Both causes are by reading, and neither was mended.
+- **The two releases.** Only nodes of the last release said that they were short of CPU. This build's probes have real-time priority, and shared their cores.
+- **The outside check** had seed 41, and the simulator seeds from 500001.
+- **`full-everything`** stopped at its cut directory, which nodes [now refuse](bugs/short-directory-unverifies.md), as their logs show. The scenario demanded that they read it, and now demands that they keep the whole one.

@@ -14,3 +14,4 @@ Status: unexplained
 - **Traced on a05650f5,** from a node's explanations in another run of `third-odd_partitions`, which accepted two pairs of lying founders that its twins refused.
   One pair got in through [a lost report](a-lost-report-joins-a-dissenter-to-liars.md), which needs no more colluders than those two, and is fixed.
   The other claimed Sofia, 22 ms from its only honest witness, and passed for two epochs. Nobody was missing in the first, so that looks like a close case that noise decides. Made-up worlds with three hosts and three rifts never let such a pair in.
+- **On 205456d5,** with that mend, `third-odd_partitions` passed. `third-wild_clocks` failed: six or seven honest relays stayed unverified that its twins verify. That was not traced.

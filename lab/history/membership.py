@@ -18,8 +18,8 @@ def cut_directories_short(cluster: Cluster, operators: Operators) -> None:
     operators.write_directories(rows)
     cluster.await_epoch(epoch.number + 1, 2 * cluster.length + cluster.plan["deadline_seconds"])
     operators.write_directories()
-    if cluster.get(0, f"/v1/epochs/{epoch.number}/verdict.json").get("directory_size") != rows:
-        raise Stuck("the nodes did not read the short directory")
+    if cluster.get(0, f"/v1/epochs/{epoch.number}/verdict.json").get("directory_size") != len(operators.directory):
+        raise Stuck("the nodes did not keep the whole directory")
 
 
 def change_keys_and_addresses(cluster: Cluster, operators: Operators, most_on_a_node: int) -> None:
