@@ -6,4 +6,4 @@ Status: open
 - **How it shows.** With a random quarter down in each hour, 192 honest relays still waited in epoch 29. Of those who were up, 94.4 to 95.7% were verified, where 98.7% were before.
 - **Cause.** Each founder is missed for a day, but one report starts that day anew. Waiting also stops the count toward a seat.
 - **Tried.** Nothing. It ends with the first epoch that is not thin.
-- **Test.** `ThinLaunch.KeepsARemoteTownWaitingForADayAtMost` is expected to fail.
+- **Test.** `Launch.ThatStaysThinKeepsARemoteTownWaitingForADayAtMost` is expected to fail.

@@ -20,7 +20,7 @@ TEST(Congestion, OfLongRoutesWithinCountriesIsNoMove) {
   KNOWN_BUG("congestion-at-home-passes-for-a-move", network.least_verified(inland, 2, congestion) > 225);
 }
 
-TEST(ThinLaunch, KeepsARemoteTownWaitingForADayAtMost) {
+TEST(Launch, ThatStaysThinKeepsARemoteTownWaitingForADayAtMost) {
   Network network(20);
   const Relays cities = network.all();
   const Relays town = network.founders(30, kSydney);
