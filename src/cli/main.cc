@@ -4,11 +4,15 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <CLI/CLI.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <span>
 
 #include "base/parallel.h"
-#include "cli/commands.h"
+#include "cli/auditors/commands.h"
+#include "cli/clients/commands.h"
+#include "cli/maintainers/commands.h"
+#include "cli/operators/commands.h"
 #include "files/whole_file.h"
 #include "http/client/url.h"
 
@@ -81,6 +85,9 @@ int main(int argc, char** argv) {
   program.set_version_flag("--version", DRIFTWAY_VERSION);
   program.require_subcommand(1);
   driftway::add_operator_commands(program);
+  driftway::add_explain_command(program);
+  driftway::add_maintainer_commands(program);
+  driftway::add_log_commands(program);
   driftway::add_watch_command(program);
   driftway::add_preview_command(program);
   driftway::add_relaunch_command(program);

@@ -26,7 +26,7 @@ def known_bug(name: str) -> Callable[[Callable[[Any], None]], Callable[[Any], No
             except BrokenPromise as broken:
                 print(f"Expected failure, {name}: {broken}")
             else:
-                case.fail(f"{name} no longer shows. Make this an ordinary test, and take it off the README.")
+                case.fail(f"{name} no longer shows. Make this an ordinary test, and take it off the known issues.")
 
         return run
 

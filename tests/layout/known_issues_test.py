@@ -1,4 +1,4 @@
-"""Each open bug has an expected failure and a line in the README, and each expected failure is an open bug."""
+"""Each open bug has an expected failure and a line in the known issues, and each expected failure is an open bug."""
 
 import re
 import unittest
@@ -18,7 +18,7 @@ class KnownIssuesTest(unittest.TestCase):
     def test_the_tests_and_the_manual_name_the_open_bugs(self):
         sources = "".join(path.read_text() for kind in ("cc", "py") for path in ROOT.glob(f"tests/**/*_test.{kind}"))
         expected = set(re.findall(r'(?i)known_bug\(\s*"([a-z0-9-]+)"', sources))
-        issues = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+        issues = (ROOT / "docs/known-issues.md").read_text()
         listed = set(re.findall(r"journal/bugs/([a-z0-9-]+)\.md", issues))
         self.assertEqual(listed, bugs_that_are("open"))
         self.assertEqual(expected - bugs_that_are("limit"), listed)

@@ -19,13 +19,13 @@ DOORS_TO_THE_PAST = {
         *("node/inherit", "protocol/common/messages", "protocol/sync/predecessor"),  # Inherited logs.
     },
     "past/quarantine": {"protocol/protocol", "protocol/relaunch"},
-    "past/format1_tools": {"cli/recompute", "cli/relaunch", "node/inherit"},
+    "past/format1_tools": {"cli/auditors/recompute", "cli/maintainers/relaunch", "node/inherit"},
 }
 
 
 def in_order(folder: Path) -> Iterator[Path]:
     script = (folder / "CMakeLists.txt").read_text()
-    commands = r"^ *(driftway_folders|driftway_library|add_library|target_sources)\(([^)$]*)"
+    commands = r"^ *(driftway_folders|driftway_library|add_library|add_executable|target_sources)\(([^)$]*)"
     for command, arguments in re.findall(commands, script, re.M):
         if command != "driftway_folders":
             yield folder

@@ -9,7 +9,7 @@
 // `promise` is what should hold. The bug is described in journal/bugs/NAME.md. Check the set-up with ordinary
 // assertions.
 #define KNOWN_BUG(name, promise) \
-  EXPECT_FALSE(promise) << (name) << " no longer shows. Make this an ordinary test, and take it off the README."
+  EXPECT_FALSE(promise) << (name) << " no longer shows. Make this an ordinary test, and take it off the known issues."
 
 // The same for a test with several cases. At least one EXPECT must fail in the rest of the scope, and no ASSERT.
 #define UNDER_KNOWN_BUG(name) const ::driftway::ExpectedFailures expected_failures(name)

@@ -1,0 +1,1 @@
+driftway_library(cli_auditors driftway_cli_common driftway_study)

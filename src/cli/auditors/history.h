@@ -1,0 +1,25 @@
+// The command `history`, whose subcommands each list one kind of thing.
+#pragma once
+
+#include <map>
+
+#include "cli/auditors/commands.h"
+
+namespace driftway {
+
+struct HistoryOptions {
+  AskedNodes asked;
+  std::string format = "text";
+  std::string epoch;                         // Empty if it was not given.
+  std::map<std::string, std::string> query;  // By the route's parameter. Those not given are empty.
+  std::filesystem::path genesis;
+  std::filesystem::path groups;
+};
+
+// `path` is a route's, less ".csv" or ".json". Of several nodes it takes the one that lacks the fewest epochs.
+void print_sheet(const HistoryOptions& options, const std::string& asked_path);
+
+// From the epoch's block, which it downloads and checks. That is far smaller than the route's text.
+void print_round_trips(const HistoryOptions& options);
+
+}  // namespace driftway

@@ -1,0 +1,1 @@
+driftway_library(cli_clients driftway_cli_common)

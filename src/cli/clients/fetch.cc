@@ -1,0 +1,238 @@
+// fetch: the client library on the command line.
+#include "cli/clients/commands.h"
+#include "cli/clients/kept_list.h"
+#include "cli/common/client_options.h"
+#include "cli/common/command.h"
+#include "cli/common/ending_signals.h"
+#include "http/client/url_text.h"
+
+namespace driftway {
+namespace {
+
+struct FetchOptions {
+  client::SessionOptions session;
+  HttpOptions http;
+  ListOptions list;
+  std::filesystem::path out;
+  std::string hook;
+  bool follow = false;
+  bool has_separate_proxy = false;
+};
+
+// Returns with `lock` held on --out, so that of two runs that share a state, the one with the older verdict is not
+// last.
+RelayList fetch_once(const FetchOptions& options, std::optional<UpdateLock>& lock) {
+  const client::Selection selection = options.list.selection();  // A mistake in it needs no download to show.
+  const SystemClock clock;
+  client::Session session(options.session, clock);
+  std::shared_ptr<const client::Snapshot> snapshot;
+  try {
+    do {
+      lock.reset();
+      snapshot = session.refresh();
+      if (!options.out.empty()) lock.emplace(options.out, std::stop_token(), kListLockSuffix);
+    } while (lock && session.is_outdated(*snapshot));
+  } catch (const client::Failure& failure) {
+    if (failure.cause != client::Cause::kCheckpointTooOld) session.next_refresh();
+    throw;
+  }
+  session.next_refresh();
+  return options.list.list(*snapshot, selection, clock.now().wall);
+}
+
+// A run whose hook fails, or that is ended, as by `timeout` while its mirrors hang, has failed like any other.
+void fetch_into(KeptList& file, const FetchOptions& options, std::optional<EndingSignals>& ending) {
+  std::optional<UpdateLock> lock;
+  if (options.out.empty() && !file.is_restriction()) return write_output(fetch_once(options, lock).text);
+
+  const EndingSignals& signals = ending.emplace();
+  const auto refuse_at = [&](int signal) { file.refuse(fmt::format("fetch was ended by signal {}", signal).c_str()); };
+  std::optional watcher = signals.watch(refuse_at);
+  const RelayList listing = fetch_once(options, lock);
+  watcher.reset();
+  if (options.out.empty()) {
+    ending.reset();
+    return write_output(listing.text);
+  }
+  file.keep(listing);
+  lock.reset();
+  if (const int signal = file.await_hook(signals); signal != 0) {
+    refuse_at(signal);
+    signals.end_by(signal);
+  }
+  if (!file.finish()) throw Error("--hook failed, so {} allows no relay", options.out.string());
+  if (file.is_restriction()) file.withdraw_at(listing.valid_until, signals);
+}
+
+void check_out_is_no_input(const FetchOptions& options) {
+  for (const auto& input :
+       {options.session.checkpoint, options.session.state, options.list.groups, options.list.consensus}) {
+    std::error_code absent;
+    if (!input.empty() && (input == options.out || std::filesystem::equivalent(input, options.out, absent))) {
+      throw Error("--out would replace {}, which is an input", input.string());
+    }
+  }
+}
+
+// For where no TorGate can serve. Nothing that a SOCKS proxy says shows which torrc it reads, so the user must tell.
+void check_proxy_is_separate(const FetchOptions& options) {
+  const bool may_be_tor = options.http.proxy.empty()
+                              ? is_socks(proxy_in_environment("http")) || is_socks(proxy_in_environment("https"))
+                              : is_socks(proxy_url(options.http.proxy));
+  const std::vector<std::string>& named = options.session.sources;
+  const bool is_exempt = options.http.proxy.empty() && !named.empty() && std::ranges::all_of(named, names_loopback);
+  if (!may_be_tor || is_exempt || options.has_separate_proxy) return;
+  throw Error(
+      "if the SOCKS proxy is the Tor that reads this torrc, the first refusal would cut fetch off from the mirrors for "
+      "good. Only --follow, for the exit hop and with a --proxy at a port of 127.0.0.1, can get past that. Otherwise "
+      "make the proxy a second Tor that does not include the file, and say so with --separate-proxy");
+}
+
+// Only for exits: without a limit on its other hops, Tor would carry its own onion services over any relay.
+std::unique_ptr<TorGate> add_gate(FetchOptions& options) {
+  const std::optional<Endpoint> proxy = TorGate::endpoint_of(options.http.proxy);
+  if (!proxy || !options.follow || options.list.hop != "exit" || options.has_separate_proxy) return nullptr;
+  auto gate = std::make_unique<TorGate>(*proxy);
+  options.list.has_gate = true;
+  options.session.new_transport = [http = options.http, &gate = *gate](std::stop_token stop) {
+    // Always over IPv4, so that a Tor which the gate could not reach fails at once, and not at the first refusal.
+    return make_http_transport(Seconds{http.timeout_s}, http.proxy, std::move(stop),
+                               gate.is_open() ? TorGate::kOwnAddress : "127.0.0.1");
+  };
+  return gate;
+}
+
+void run_fetch(FetchOptions options) {
+  connect_session(options.session, options.http);
+  const bool is_torrc = options.list.format == "torrc";
+  if (is_torrc && options.list.hop.empty()) options.list.hop = "exit";
+  check_out_is_no_input(options);
+  if (is_torrc) {
+    options.list.torrc_hops = {client::hop_named(options.list.hop).value()};
+    options.list.keep_vanguards_of(options.out);
+  }
+  const std::unique_ptr<TorGate> gate = is_torrc ? add_gate(options) : nullptr;
+  KeptList file(options.list, options.out, options.hook);
+  std::optional<EndingSignals> ending;
+  try {
+    if (!options.list.hop.empty() && !is_torrc && options.list.consensus.empty()) {
+      throw Error("--hop needs --format torrc or --consensus");
+    }
+    if (is_torrc && !gate) check_proxy_is_separate(options);
+    options.follow ? file.follow(options.session, gate.get()) : fetch_into(file, options, ending);
+  } catch (const std::exception& error) {
+    file.refuse(error.what());
+    if (client::cause_of(error) != client::Cause::kTooFewRelays) throw;
+    tell("{}", error.what());
+    throw CLI::RuntimeError(std::to_underlying(client::Cause::kTooFewRelays));
+  }
+  if (!file.finish()) throw CLI::RuntimeError();
+}
+
+// CLI11 drops empty items of a list, and takes an empty number for 0 and "010" for 8. Each would loosen a filter, so
+// the text goes to the library's parser as it is.
+void add_filter_options(CLI::App& fetch, ListOptions& list) {
+  constexpr const char* kGroup = "Filters";
+  const auto add = [&](const char* setting, const char* type, const char* summary) {
+    return fetch.add_option(client::spelled(setting, client::Spelling::kOption))
+        ->description(summary)
+        ->check([](const std::string& text) { return text.contains(':') ? "it takes no URL: that is --from" : ""; })
+        ->each([&list, setting](const std::string& text) { list.filter_settings.emplace_back(setting, text); })
+        ->option_text(type)
+        ->group(kGroup);
+  };
+  const auto add_flag = [&](const char* setting, const char* summary) {
+    const auto take = [&list, setting] { list.filter_settings.emplace_back(setting, "1"); };
+    fetch.add_flag_callback(client::spelled(setting, client::Spelling::kOption), take, summary)->group(kGroup);
+  };
+  for (CLI::Option* countries :
+       {add("country", "CODE,...", "Only relays with the strongest evidence that one of these offers"),
+        add("not_in", "CODE,...", "Only relays that cannot be in any of these. A CODE may be a group, such as @eu")}) {
+    countries->expected(1, -1)->allow_extra_args()->take_all();
+  }
+  fetch.add_option("--groups", list.groups, "Your own groups: CSV of group,countries")
+      ->type_name("FILE")
+      ->group(kGroup);
+  add("least_basis", "NAME", "Only relays whose basis is at least this: own-town, other-places or proven");
+  add("least_margin", "N", "Only relays whose claim at least this many witnesses would have to fake");
+  add("least_count", "N=1", "Fail, with status 2, if fewer relays are left");
+  add_flag("any_evidence", "List every verified relay of --country");
+  add_flag("all", "List rejected and unverified relays too");
+}
+
+void add_tor_options(CLI::App& fetch, ListOptions& list) {
+  constexpr const char* kGroup = "Tor";
+  fetch.add_option("--hop", list.hop, "entry, middle or exit: what the torrc restricts")
+      ->check(CLI::IsMember({"entry", "middle", "exit"}))
+      ->option_text("NAME=exit")
+      ->group(kGroup);
+  CLI::Option* consensus =
+      fetch.add_option("--consensus", list.consensus, "Only routers of this Tor consensus that suit the hop")
+          ->type_name("FILE")
+          ->group(kGroup);
+  const auto setting = [&list](const char* name) {
+    return [&list, name](const std::string& text) { list.filter_settings.emplace_back(name, text); };
+  };
+  fetch
+      .add_option_function<std::string>("--flags", setting("flags"),
+                                        "Only routers with all of these, such as Fast,Stable")
+      ->type_name("FLAG,...")
+      ->needs(consensus)
+      ->group(kGroup);
+  fetch
+      .add_option_function<std::string>("--least-bandwidth", setting("least_bandwidth"),
+                                        "Only routers of this weight, about kB/s, or more")
+      ->type_name("N")
+      ->needs(consensus)
+      ->group(kGroup);
+}
+
+void add_output_options(CLI::App& fetch, FetchOptions& options) {
+  constexpr const char* kGroup = "Output";
+  fetch.add_option("--format", options.list.format, "csv, json, geojson, ids or torrc")
+      ->check(CLI::IsMember({"csv", "json", "geojson", "ids", "torrc"}))
+      ->option_text("NAME=" + options.list.format)
+      ->group(kGroup);
+  CLI::Option* out = fetch.add_option("--out", options.out, "Replace this file. After a failure it allows no relay")
+                         ->type_name("FILE")
+                         ->group(kGroup);
+  fetch.add_flag("--follow", options.follow, "Keep running, and keep that file fresh")->needs(out)->group(kGroup);
+  fetch.add_option("--hook", options.hook, "A shell command to run after each change of that file")
+      ->type_name("COMMAND")
+      ->needs(out)
+      ->group(kGroup);
+}
+
+}  // namespace
+
+void add_fetch_command(CLI::App& program) {
+  const auto options = std::make_shared<FetchOptions>();
+  client::SessionOptions& session = options->session;
+  CLI::App& fetch =
+      *program.add_subcommand("fetch", "Download the latest verdict, check it, and list the relays that match");
+  fetch.group("Clients");
+  add_source_options(fetch, session.checkpoint, session.sources);
+  fetch.add_option("--state", session.state, "The file that refuses rollbacks, if not one in ~/.local/state")
+      ->type_name("FILE");
+  fetch
+      .add_flag_callback(
+          "--no-state", [&session] { session.keeps_default_state = false; },
+          "Keep nothing on disk, and so take any verdict that is still valid")
+      ->excludes("--state");
+  add_http_options(fetch, options->http);
+  fetch.add_flag("--diagnostics", session.diagnostics, "Download the full verdict too, with scores and positions");
+  add_filter_options(fetch, options->list);
+  add_tor_options(fetch, options->list);
+  fetch
+      .add_flag("--separate-proxy", options->has_separate_proxy, "The SOCKS proxy is not the Tor that reads the torrc")
+      ->group("Tor");
+  add_output_options(fetch, *options);
+  for (CLI::Option* option : fetch.get_options([](CLI::Option* each) { return each->get_type_name() == "FILE"; })) {
+    option->check([](const std::string& path) {
+      return path.contains("://") && !path.starts_with("--") ? "it takes a file, and not a URL" : "";
+    });
+  }
+  fetch.callback([options] { run_fetch(*options); });
+}
+
+}  // namespace driftway

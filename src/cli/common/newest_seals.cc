@@ -1,0 +1,134 @@
+#include "cli/common/newest_seals.h"
+
+#include <thread>
+
+#include "base/parallel.h"
+#include "client/served_files.h"
+#include "http/client/transfer.h"
+#include "http/message.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kLargestSealFileBytes = 4 << 20;  // A page of the largest committees' handovers fits.
+
+class SealSearch {
+ public:
+  SealSearch(std::string source, Term trusted, const SealFormat& format)
+      : format_(format), term_(std::move(trusted)), found_{std::move(source)} {}
+
+  // What a source has proven stands, whatever it does afterwards.
+  NewestSeal run() && {
+    try {
+      follow_handovers();
+      take_last_complete();
+      take_later_seals();
+      take_decision();
+    } catch (const Error& cause) {
+      found_.problem = cause.what();
+    }
+    return std::move(found_);
+  }
+
+ private:
+  std::optional<std::string> get(const std::string& path) {
+    for (;;) {
+      const long status =
+          transfer_.status(curl_easy_perform(transfer_.prepare(found_.source, path, deadline_, kLargestSealFileBytes)));
+      if (status == std::to_underlying(HttpStatus::kOk)) return std::move(transfer_.body());
+      found_.problem = transfer_.cause();
+      const std::optional<Seconds> pause = transfer_.retry_after();
+      if (!pause || HttpTransfer::Clock::now() + *pause >= deadline_) return std::nullopt;
+      std::this_thread::sleep_for(*pause);
+    }
+  }
+
+  Epoch first_unproven() const { return found_.sealed ? found_.sealed->epoch + 1 : term_.start; }
+
+  void follow_handovers() {
+    for (std::optional<Epoch> asked; asked != term_.start;) {
+      asked = term_.start;
+      follow_page(fmt::format("/v1/handovers?from={}", asked->value));
+    }
+  }
+
+  // A static mirror ignores the query, and has each page as a file that is named for its first term.
+  void follow_copied_handovers(Epoch up_to) {
+    const std::uint64_t epochs_a_page = std::uint64_t{kHandoversAPage} * term_.epochs;
+    for (std::optional<Epoch> asked; asked != term_.start && up_to >= term_.end();) {
+      asked = term_.start;
+      follow_page(fmt::format("/v1/handovers-from/{}", asked->value / epochs_a_page * epochs_a_page));
+    }
+  }
+
+  void follow_page(const std::string& path) {
+    if (const auto page = get(path))
+      format_.follow(term_, bytes_of(*page), std::bind_front(&NewestSeal::note, &found_));
+  }
+
+  // Returns whether the source has that file.
+  bool take_seal(const auto& epoch) {
+    const auto file = get(fmt::format("/v1/epochs/{}/seal", epoch));
+    if (!file) return false;
+    Reader start(bytes_of(*file));  // Which every format shares.
+    require(start.get<NetworkId>() == term_.network, "it serves another network");
+    found_.serves_network = true;
+    const auto sealed = start.get<Epoch>();
+    if (sealed >= term_.end()) follow_handovers();  // A term has ended meanwhile.
+    if (sealed >= term_.start) found_.note(term_, format_.statement_of(term_, bytes_of(*file)));
+    return true;
+  }
+
+  // Nodes before release 0.3.0 have no `held`, and a static mirror has only the clients' files.
+  void take_last_complete() {
+    if (take_seal("held") || take_seal("latest")) return;
+    const auto file = get("/v1/epochs/latest/refresh/1");
+    if (!file) return;
+    const AggregateSeal seal = decode<client::RefreshFile>(bytes_of(*file)).seal;
+    if (seal.statement.epoch < term_.start) return;
+    follow_copied_handovers(seal.statement.epoch);
+    seal.check(term_.network, term_.committee);
+    found_.note(term_, seal.statement);
+  }
+
+  // Those of incomplete epochs. Old epochs are rationed, so it takes growing steps.
+  void take_later_seals() {
+    for (std::uint32_t step = 1; step != 0;) {
+      const Epoch next = first_unproven() + (step - 1);
+      step = next < term_.end() && take_seal(next.value) && first_unproven() > next ? step * 2 : step / 2;
+    }
+  }
+
+  void take_decision() {
+    const auto file = get(fmt::format("/v1/epochs/{}/decision", first_unproven().value));
+    if (!file) return;
+    const auto decision = decode<Decision>(bytes_of(*file));
+    require(decision.header.epoch == first_unproven(), "its decision is of another epoch");
+    decision.check(term_.network, term_.committee);
+    found_.decided = decision.header;
+  }
+
+  SealFormat format_;
+  Term term_;
+  NewestSeal found_;
+  HttpTransfer transfer_{kSealSourcePatience};
+  HttpTransfer::Clock::time_point deadline_ = HttpTransfer::Clock::now() + kLongestSealSearch;
+};
+
+}  // namespace
+
+void NewestSeal::note(const Term& signers, const Statement& checked) {
+  if (sealed && sealed->epoch >= checked.epoch) return;
+  sealed = checked;
+  committee = committee_hash(signers.committee);
+}
+
+std::vector<NewestSeal> newest_seals(std::span<const std::string> sources, const Term& trusted,
+                                     const SealFormat& format) {
+  std::vector<NewestSeal> found(sources.size());
+  in_parallel(sources.size(), kMostSealSearchesAtOnce,
+              [&](std::size_t each) { found[each] = SealSearch(sources[each], trusted, format).run(); });
+  return found;
+}
+
+}  // namespace driftway

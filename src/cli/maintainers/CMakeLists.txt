@@ -1,0 +1,1 @@
+driftway_library(cli_maintainers driftway_cli_common)

@@ -1,0 +1,151 @@
+// directory: a maintainer makes the next edition of the directory.
+#include "base/clock.h"
+#include "base/quoted_text.h"
+#include "cli/common/doubts.h"
+#include "cli/maintainers/commands.h"
+#include "config/founding.h"
+#include "config/node_files.h"
+#include "directory/onionoo.h"
+#include "files/content.h"
+#include "files/csv_writer.h"
+#include "files/patch.h"
+#include "files/utc_time.h"
+#include "http/json.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::array kListedColumns{"id", "key", "address", "change"};
+using ListedRows = std::vector<std::vector<std::string>>;
+
+Draft draft_of(const DirectoryOptions& options, std::string_view network_name, const DraftBasis& basis, WallTime now) {
+  if (!options.directory.empty()) {
+    return draft_from_csv(read_file(options.directory), options.directory.string(), basis);
+  }
+  const TorConsensus source = options.onionoo.empty()
+                                  ? read_tor_consensus(options.consensus)
+                                  : parse_onionoo_details(read_text_file(options.onionoo), options.onionoo.string());
+  std::vector<std::string> skipped;
+  const std::vector<std::filesystem::path> paths(options.requests.begin(), options.requests.end());
+  Draft draft = draft_from_tor(source, read_endorsed_requests(network_name, paths, skipped), basis, now);
+  draft.skipped.insert(draft.skipped.begin(), skipped.begin(), skipped.end());
+  return draft;
+}
+
+MisdatedRequests read_misdated(const std::filesystem::path& file) {
+  MisdatedRequests requests;
+  if (!exists(file)) return requests;
+  read_csv(file, {.required = {"id", "endorsed"}},
+           [&](CsvRow& row) { requests.emplace(row.text("id"), row.text("endorsed")); });
+  return requests;
+}
+
+std::string misdated_text(const MisdatedRequests& requests) {
+  CsvWriter csv;
+  csv.row({"id", "endorsed"});
+  for (const auto& [id, date] : requests) csv.row({id, date});
+  return csv.take();
+}
+
+std::vector<std::string> cells_of_relay(const ListedRelays::value_type& relay, std::string_view change = "") {
+  const Listing& listing = relay.second.listing;
+  return {relay.first, to_hex(listing.key), to_string(listing.addresses), std::string(change)};
+}
+
+ListedRows changes_between(const ListedRelays& last, const ListedRelays& next) {
+  ListedRows rows;
+  for (const auto& relay : next) {
+    const auto before = last.find(relay.first);
+    if (before == last.end()) {
+      rows.push_back(cells_of_relay(relay, "added"));
+    } else if (const Listing& was = before->second.listing; was != relay.second.listing) {
+      rows.push_back(cells_of_relay(relay, was.key == relay.second.listing.key ? "moved" : "new-key"));
+    }
+  }
+  for (const auto& relay : last) {
+    if (!next.contains(relay.first)) rows.push_back(cells_of_relay(relay, "removed"));
+  }
+  return rows;
+}
+
+std::string listed_rows_as(std::string_view format, const ListedRows& rows, std::size_t columns, const Draft& draft) {
+  if (format == "csv") {
+    CsvWriter csv;
+    csv.row(std::span(kListedColumns).first(columns));
+    for (const auto& row : rows) csv.row(std::span(row).first(columns));
+    return csv.take();
+  }
+  Json relays = Json::array();
+  for (const auto& row : rows) {
+    Json& relay = relays.emplace_back();
+    for (std::size_t column = 0; column < columns; ++column) relay[kListedColumns.at(column)] = row[column];
+  }
+  return json_text({{"relays", std::move(relays)}, {"skipped", draft.skipped}}) + "\n";
+}
+
+}  // namespace
+
+void run_directory(const DirectoryOptions& options) {
+  const auto network = options.genesis.empty() ? nullptr : read_genesis_file(options.genesis);
+  const auto key = options.out.empty() ? std::nullopt : std::optional(read_key_file(options.key));
+  std::optional<UpdateLock> lock;
+  if (key) lock.emplace(options.out);
+  const WallTime now = SystemClock().now().wall;
+  WallTime published_at = now;
+  const std::filesystem::path misdated_file = options.out.parent_path() / "misdated-requests.csv";
+  DraftBasis basis;
+  if (key) basis.misdated = read_misdated(misdated_file);
+  std::string text;  // Of the last edition.
+  if (key && std::filesystem::is_regular_file(options.out)) {
+    text = read_file(options.out);
+    const std::string name = options.out.string();
+    try {
+      const Edition last = parse_directory(text, name, {network->id, key->public_key()}).edition.value_or(Edition{});
+      refuse_future_edition(last, name, now);
+      basis.last_source_time = source_time_of(text, name);
+      published_at = std::max(now, last.published_at + Seconds{1});
+    } catch (const Error& cause) {
+      throw Error("{}. --out must hold the last edition: restore that, or move the file away to start afresh",
+                  cause.what());
+    }
+    basis.last = parse_edition_rows(text, name);
+  }
+  if (!options.exclude.empty()) {
+    read_csv(options.exclude, {.required = {"id"}}, [&](CsvRow& row) {
+      const std::string_view id = row.text("id");
+      if (options.directory.empty() && !tor_fingerprint(id))
+        throw Invalid("{} is no Tor fingerprint, so it would ban nobody", quoted_text(id));
+      if (!std::ranges::all_of(id, [](char letter) { return letter >= ' ' && letter <= '~'; }))
+        throw Invalid("{} is not printable ASCII, as every id is, so it would ban nobody", quoted_text(id));
+      basis.excluded.emplace(id);
+    });
+  }
+
+  const Draft draft = draft_of(options, network ? network->genesis.name : options.network, basis, now);
+  for (const std::string& cause : draft.skipped) tell("skipped {}", cause);
+  for (const std::string& note : draft.notes) tell("{}", note);
+  if (key && draft.misdated != basis.misdated) write_file_atomically(misdated_file, misdated_text(draft.misdated));
+  if (draft.relays.empty()) throw Error("the directory would list no relay, so nothing was written");
+  Doubts doubts;
+  for (const std::string& doubt : draft.doubts) doubts.add(doubt);
+  doubts.settle(options.force);
+
+  if (!key) {
+    ListedRows rows;
+    for (const auto& relay : draft.relays) rows.push_back(cells_of_relay(relay));
+    const char* end_mark = options.format == "csv" ? "\n" : "";  // So that a node can tell a ban from a cut.
+    return write_output(listed_rows_as(options.format, rows, kListedColumns.size() - 1, draft) + end_mark);
+  }
+  const Edition edition{network->id, published_at, published_at + options.valid_epochs * network->genesis.epoch_length};
+  const std::string next = signed_directory_text(edition_rows(draft.relays), edition, *key, draft.source_time);
+  if (!text.empty()) {
+    write_file_atomically(options.out.string() + kPatchSuffix, text_of(make_patch(bytes_of(next), bytes_of(text))));
+  }
+  write_file_atomically(options.out, next);
+  tell("wrote {} with {} relays, valid until {}. Nodes follow it with directory_key = \"{}\"", options.out.string(),
+       draft.relays.size(), utc_text(edition.valid_until), to_hex(key->public_key()));
+  write_summary_of(options.out, listed_rows_as(options.format, changes_between(basis.last, draft.relays),
+                                               kListedColumns.size(), draft));
+}
+
+}  // namespace driftway

@@ -1,0 +1,1 @@
+driftway_library(cli_operators driftway_cli_common driftway_watch)

@@ -1,0 +1,27 @@
+// The ways in which `watch` delivers a message. None holds up the caller, or another.
+#pragma once
+
+#include <memory>
+
+#include "base/numbers.h"
+#include "cli/operators/watch_folder.h"
+#include "http/client/url.h"
+#include "watch/message.h"
+
+namespace driftway {
+
+class Courier {
+ public:
+  enum class Progress : std::uint8_t { kOnItsWay, kFailed, kDelivered };
+
+  virtual ~Courier() = default;
+
+  // Call it with the same message until that is delivered. A failure is told of, and tried again after a pause.
+  virtual Progress carry(const watch::Message& message) = 0;
+};
+
+std::unique_ptr<Courier> output_courier(std::string format);  // To standard output, as "text", "csv" or "json".
+std::unique_ptr<Courier> hook_courier(std::string command, WatchFolder& folder, std::string message_file);
+std::unique_ptr<Courier> webhook_courier(Url url, Seconds patience, std::string proxy);
+
+}  // namespace driftway

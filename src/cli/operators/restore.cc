@@ -1,0 +1,154 @@
+#include "cli/operators/restore.h"
+
+#include <thread>
+
+#include <set>
+
+#include "cli/common/client_options.h"
+#include "cli/common/newest_seals.h"
+#include "cli/operators/missing_keys.h"
+#include "cli/operators/restored_relays.h"
+#include "config/node_files.h"
+#include "files/utc_time.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kSeedsOfRestoredNode = 8;
+constexpr int kTriesForState = 4;
+constexpr int kWaitsForGenesis = 5;  // It has every founder, so it may be megabytes long.
+
+// A file that is not named like a key is passed over if it cannot be read as one.
+KeyFiles key_files_in(const std::filesystem::path& folder) {
+  KeyFiles files;
+  for (const std::filesystem::path& file : files_that_may_be_keys(folder)) {
+    try {
+      std::filesystem::path& chosen = files[read_key_file(folder / file).public_key()];
+      if (chosen.extension() != ".key") chosen = file;
+    } catch (const Error& cause) {
+      if (file.extension() == ".key") throw;
+      tell("passed over what may be a key: {}", cause.what());
+    }
+  }
+  if (files.empty())
+    throw Error("there is no key file in {}, or in keys/ there: put the old keys back first", folder.string());
+  return files;
+}
+
+// The sources that have a seal, those with the newest first. No source's word that there is none later counts.
+std::vector<NewestSeal> seals_for(const InitOptions& options, WallTime now, Random& random) {
+  const client::Client start = client::read_client_file(options.checkpoint);
+  const client::Checkpoint& trusted = start.checkpoint();
+  trusted.check_age(now);
+  std::vector<NewestSeal> seals = newest_seals(
+      options.sources.empty() ? client::draw_mirrors(trusted.mirrors, random, start.former_mirrors()) : options.sources,
+      {trusted.network, trusted.term_epochs, trusted.term_start, trusted.committee});
+  const bool has_any = std::ranges::any_of(seals, [](const NewestSeal& each) { return each.sealed.has_value(); });
+  std::erase_if(seals, [&](const NewestSeal& each) {
+    if (!each.sealed && (!has_any || !options.sources.empty()))
+      tell("passed over {}: {}", Url(each.source), each.problem);
+    return !each.sealed;
+  });
+  if (!has_any) throw Error("no source has shown a seal. Give a newer --checkpoint, or a running node as --from");
+  std::ranges::stable_sort(seals, std::greater(), [](const NewestSeal& each) { return each.sealed->epoch; });
+  return seals;
+}
+
+struct SealedFiles {
+  Bytes genesis;
+  State state;
+};
+
+// The statement has the hashes of both.
+SealedFiles files_behind(const Statement& statement, std::span<const std::string> sources) {
+  std::optional<SealedFiles> files;
+  const auto take = [&](const client::Source& source) {
+    Bytes genesis = source("/v1/genesis");
+    require(Network(decode<Genesis>(genesis)).id == statement.network, "its genesis is another network's");
+    auto state = decode<State>(source(fmt::format("/v1/epochs/{}/state", statement.epoch.value + 1)));
+    require(state.hash() == statement.next_state, "its roster is not the one that was sealed");
+    files = {std::move(genesis), std::move(state)};
+  };
+  // A node serves a seal a moment before the state that follows it.
+  std::vector<client::Problem> problems;
+  for (int tried = 0; !files && tried < kTriesForState; ++tried) {
+    std::this_thread::sleep_for(std::chrono::seconds{tried});
+    problems = client::ask_in_turn(sources, *HttpOptions().transport(), {.run = take, .waits = kWaitsForGenesis});
+  }
+  for (const client::Problem& problem : problems) tell("passed over {}: {}", problem.source, problem.cause);
+  if (!files) throw Error("no source gave the genesis and the roster");
+  return std::move(*files);
+}
+
+// Empty if the operator has yet to put the file in place.
+Directory directory_for(const InitOptions& options, const NetworkId& network) {
+  NodeConfig config;
+  set_directory(config, options);
+  if (config.directory_url.empty() && !std::filesystem::exists(options.folder / config.directory)) return {};
+  const DirectoryFeed feed{.file = config.directory_url.empty() ? options.folder / config.directory : "",
+                           .url = config.directory_url,
+                           .trust = {network, config.directory_key},
+                           .writes_spare = false};
+  try {
+    return *DirectoryWatch(feed, SystemClock().now()).directory();
+  } catch (const Error& cause) {
+    tell("going by the roster alone: {}", cause.what());
+    return {};
+  }
+}
+
+// Other nodes, at addresses of a family that this one has.
+std::vector<Endpoint> draw_seeds(std::span<const RelayConfig> hosted, const Roster& roster, Random& random) {
+  Families families = 0;
+  for (const RelayConfig& relay : hosted) families |= relay.description.addresses.families();
+  std::set<Endpoint> others;
+  for (const Relay& relay : roster) {
+    if (const auto endpoint = relay.entry.description.peer_endpoint(families)) others.insert(*endpoint);
+  }
+  for (const RelayConfig& relay : hosted) {
+    for (const IpAddress& ip : relay.description.addresses.all()) others.erase({ip, relay.description.peer_port});
+  }
+  std::vector<Endpoint> seeds(others.begin(), others.end());
+  random.shuffle(seeds);
+  seeds.resize(std::min(seeds.size(), kSeedsOfRestoredNode));
+  return seeds;
+}
+
+}  // namespace
+
+void set_directory(NodeConfig& config, const InitOptions& options) {
+  if (!options.directory_key.empty()) {
+    config.directory_key = parse_option("--directory-key", [&] { return from_hex<PublicKey>(options.directory_key); });
+  }
+  if (parse_option("--directory", [&] { return is_directory_url(options.directory, config.directory_key); })) {
+    config.directory_url = options.directory;
+  } else {
+    config.directory = options.directory;
+  }
+}
+
+Restored restored_from_keys(const InitOptions& options) {
+  KeyFiles keys = key_files_in(options.folder);
+  const WallTime now = SystemClock().now().wall;
+  Random random(system_entropy(), "restore");
+  const std::vector<NewestSeal> seals = seals_for(options, now, random);
+  const Statement& statement = *seals.front().sealed;
+  if (now > statement.valid_until) {
+    tell(
+        "the newest seal that can be had is of epoch {}, which closed at {}. Unless the log has stalled since, check "
+        "that node.toml has your latest claims and addresses",
+        statement.epoch.value, utc_text(statement.closed_at));
+  }
+  std::vector<std::string> sources;
+  std::ranges::transform(seals, std::back_inserter(sources), &NewestSeal::source);
+  const SealedFiles files = files_behind(statement, sources);
+  // A node does not vote until its checkpoint's epoch is sealed, and the open epoch may be waiting for its vote.
+  Restored restored{
+      .relays = relays_with(std::move(keys), files.state, directory_for(options, statement.network), options),
+      .genesis = std::string(text_of(files.genesis)),
+      .checkpoint = {statement.epoch, seals.front().committee, std::min(statement.closed_at, now)}};
+  restored.seeds = draw_seeds(restored.relays, files.state.roster, random);
+  return restored;
+}
+
+}  // namespace driftway

@@ -1,0 +1,22 @@
+// What the log knows of a dead machine, which `init --restore` makes its settings from.
+#pragma once
+
+#include "cli/operators/commands.h"
+#include "config/config.h"
+
+namespace driftway {
+
+struct Restored {
+  std::vector<RelayConfig> relays;  // Each has its description, and its key file relative to the folder.
+  std::string genesis;              // The file's bytes.
+  TrustedCommittee checkpoint;
+  std::vector<Endpoint> seeds;  // A few other nodes, since the founders may all have moved.
+};
+
+void set_directory(NodeConfig& config, const InitOptions& options);
+
+// Finds the keys of `options.folder` in the newest roster. It trusts only `options.checkpoint`, and no source. Throws
+// Error.
+Restored restored_from_keys(const InitOptions& options);
+
+}  // namespace driftway
