@@ -46,10 +46,11 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Each folder uses only those before it.
 driftway_folders(
   src/base src/net src/http
-  src/geo src/beacon src/audit src/roster src/past/format2 src/past/rule2 src/past/rule1 src/past/rule3
-  src/probe src/log src/past/log src/files src/client src/capi
-  src/past/format1 src/protocol/common src/protocol/peers src/protocol/epoch src/protocol/sync
-  src/past/quarantine src/protocol src/past/format1_tools src/store
+  src/geo src/beacon src/audit frozen/locate frozen/rule4
+  src/roster frozen/format2 frozen/standing frozen/rule2 frozen/rule1 frozen/rule3
+  src/probe src/log frozen/log src/files src/client src/capi
+  frozen/format1 src/protocol/common src/protocol/peers src/protocol/epoch src/protocol/sync
+  src/protocol/quarantine src/protocol frozen/format1_tools src/store
   src/directory src/config src/history src/explain src/study src/preview web src/api
   src/watch src/node src/cli
   lab packaging)

@@ -69,7 +69,7 @@ lint: configured
 	ruff format --check --quiet
 	$(sources) '*.py' ':!tests' | xargs -0 -r dirname | sort -u | xargs -r -n 1 mypy
 	run-clang-tidy-22 -p $(BUILD) -j $(JOBS) -quiet -extra-arg=--warning-suppression-mappings=$(CURDIR)/.clang-suppressions \
-	  '^$(CURDIR)/(src|lab|tests|bench)/'
+	  '^$(CURDIR)/(src|frozen|lab|tests|bench)/'
 
 format:
 	@$(install_packages) packaging/debian-packages-lint.txt

@@ -1,7 +1,7 @@
 #include "lab/sim/checker.h"
 
-#include "past/quarantine/census.h"
 #include "protocol/epoch/journal.h"
+#include "protocol/quarantine/census.h"
 
 namespace driftway::sim {
 namespace {

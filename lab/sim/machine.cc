@@ -1,6 +1,6 @@
 #include "lab/sim/machine.h"
 
-#include "past/quarantine/door.h"
+#include "protocol/quarantine/door.h"
 
 namespace driftway::sim {
 namespace {

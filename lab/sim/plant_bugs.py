@@ -74,17 +74,17 @@ BUGS = [
     ),
     Bug(
         "quarantine-ends-without-nonce",
-        "past/quarantine/quarantine.cc",
+        "protocol/quarantine/quarantine.cc",
         "return nonce != nullptr && is_own_nonce(*nonce);",
         "return true;",
     ),
     Bug(
         "quarantine-follows-any-seat",
-        "past/quarantine/quarantine_guard.cc",
+        "protocol/quarantine/quarantine_guard.cc",
         "if (sources.count() + in_quarantine_.count() != context_.keys.size())",
         "if (sources.empty())",
     ),
-    Bug("colluders-not-counted", "past/quarantine/quarantine_guard.cc", " + most_colluding_ <", " <"),
+    Bug("colluders-not-counted", "protocol/quarantine/quarantine_guard.cc", " + most_colluding_ <", " <"),
     Bug(
         "leaver-goes-too-soon",
         "protocol/epoch/roster_changes.cc",
@@ -132,7 +132,7 @@ BUGS_FOR_SCENARIOS = [
     Bug("no-ticket-needed", "protocol/epoch/vote_guard.cc", "? free_ : held_back_", "|| true ? free_ : held_back_"),
     Bug(
         "any-new-store-is-a-founder",
-        "past/quarantine/door.cc",
+        "protocol/quarantine/door.cc",
         "  forget_quarantine(local_, outbox_);",
         "for (const auto& relay : local_.settings.relays) tickets.push_back({relay.key.public_key()});"
         "forget_quarantine(local_, outbox_);",
@@ -156,7 +156,7 @@ BUGS_FOR_SCENARIOS = [
     Bug("no-replacement", GUARD, "std::optional(TicketRank::kReplacement)", "std::optional(TicketRank::kUsual)"),
     Bug("no-reclaim", GUARD, "return TicketRank::kReclaim;", ";"),
     Bug("leader-may-drop-reclaims", GUARD, "demanded_reclaims_ = reclaims;", ";"),
-    Bug("switch-trusts-a-skip", "past/quarantine/door.cc", "{}, has_skipped}", "{}, false}"),
+    Bug("switch-trusts-a-skip", "protocol/quarantine/door.cc", "{}, has_skipped}", "{}, false}"),
     Bug("twin-is-ignored", GUARD, "suspend_tickets(local_, outbox_, keys);", ""),
     Bug("any-key-is-a-twin", "protocol/peers/roll_call.cc", "(for_twins || context", "(!for_twins && context"),
     Bug(
@@ -184,7 +184,7 @@ BUGS_FOR_SCENARIOS = [
     Bug("relaunch-ignores-tickets", "protocol/moved_keys.cc", "if (has_tickets(rules, newest))", "if (false)"),
     Bug(
         "unknown-key-is-trusted",
-        "past/quarantine/quarantine.cc",
+        "protocol/quarantine/quarantine.cc",
         "head.hosted ? !is_in_quarantine(local, key) :",
         "head.hosted ? !is_in_quarantine(local, key) || !context.relay_with(key) :",
         removed="\n  if (keys.empty()) return;\n"

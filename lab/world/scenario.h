@@ -5,7 +5,7 @@
 #include <limits>
 #include <memory>
 
-#include "audit/rule4.h"
+#include "frozen/rule4/rule4.h"
 #include "lab/world/world.h"
 
 namespace driftway {

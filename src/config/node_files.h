@@ -6,8 +6,8 @@
 
 #include "config/config.h"
 #include "directory/directory_watch.h"
+#include "frozen/format1/door.h"
 #include "log/context.h"
-#include "past/format1/door.h"
 
 namespace driftway {
 

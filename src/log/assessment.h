@@ -2,7 +2,7 @@
 #pragma once
 
 #include "audit/parameters.h"
-#include "audit/rule4.h"
+#include "frozen/rule4/rule4.h"
 #include "roster/kept_standing.h"
 
 namespace driftway {

@@ -1,10 +1,10 @@
 // The log's one door to versions 1 to 3 of the rules, by which nodes still work until the switch. See past/log.
 #pragma once
 
+#include "frozen/format2/relays.h"
+#include "frozen/format2/table.h"
 #include "log/block.h"
 #include "log/inclusion.h"
-#include "past/format2/relays.h"
-#include "past/rule2/table.h"
 
 namespace driftway {
 

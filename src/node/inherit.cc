@@ -1,7 +1,7 @@
 #include "node/inherit.h"
 
+#include "frozen/format1_tools/door.h"
 #include "log/replay.h"
-#include "past/format1_tools/door.h"
 #include "protocol/epoch/journal.h"
 
 namespace driftway {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "frozen/format1/door.h"
 #include "log/context.h"
 #include "log/earlier_logs.h"
-#include "past/format1/door.h"
 #include "protocol/sync/predecessor.h"
 
 namespace driftway {

@@ -1,8 +1,8 @@
 #include "protocol/protocol.h"
 
-#include "past/quarantine/door.h"
 #include "protocol/common/open_context.h"
 #include "protocol/epoch/held_tickets.h"
+#include "protocol/quarantine/door.h"
 #include "protocol/sync/catch_up.h"
 #include "protocol/sync/checkpoint.h"
 #include "protocol/sync/sync_server.h"

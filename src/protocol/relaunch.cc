@@ -1,10 +1,10 @@
 #include "protocol/relaunch.h"
 
 #include "log/term.h"
-#include "past/quarantine/door.h"
 #include "protocol/common/items.h"
 #include "protocol/epoch/journal.h"
 #include "protocol/moved_keys.h"
+#include "protocol/quarantine/door.h"
 #include "roster/listed_part.h"
 
 namespace driftway {

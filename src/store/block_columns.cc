@@ -1,7 +1,7 @@
 #include "store/block_columns.h"
 
+#include "frozen/format1/door.h"
 #include "log/block.h"
-#include "past/format1/door.h"
 
 namespace driftway {
 namespace {

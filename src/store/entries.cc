@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "past/format1/door.h"
+#include "frozen/format1/door.h"
 #include "store/folder.h"
 #include "store/sqlite_store.h"
 #include "store/stored_value.h"

@@ -1,8 +1,8 @@
 #include "study/state.h"
 
 #include "files/whole_file.h"
-#include "past/format1/door.h"
-#include "past/format2/relays.h"
+#include "frozen/format1/door.h"
+#include "frozen/format2/relays.h"
 
 namespace driftway {
 namespace {

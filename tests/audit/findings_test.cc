@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "base/parallel.h"
-#include "past/rule2/kept.h"
-#include "past/rule3/carry_over.h"
-#include "past/rule3/kept.h"
+#include "frozen/standing/carry_over.h"
+#include "frozen/standing/rule2.h"
+#include "frozen/standing/rule3.h"
 #include "tests/audit/network.h"
 #include "tests/rule2/network.h"
 

@@ -3,7 +3,7 @@
 // Where it verifies, and a safer choice may well be affordable, that is a known bug.
 #include <gtest/gtest.h>
 
-#include "audit/locate_region.h"
+#include "frozen/locate/locate_region.h"
 #include "tests/audit/network.h"
 #include "tests/support/known_bug.h"
 

@@ -1,7 +1,7 @@
 // The estimate of where a relay is, and the countries that it leaves possible.
 #include <gmock/gmock.h>
 
-#include "audit/locate_region.h"
+#include "frozen/locate/locate_region.h"
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
 #include "tests/support/known_bug.h"

@@ -1,8 +1,8 @@
 // A small made-up network for version 3 of the rule, in integers, so that it is the same on every machine.
 #pragma once
 
-#include "audit/rule4.h"
 #include "base/random.h"
+#include "frozen/rule4/rule4.h"
 #include "geo/sphere.h"
 #include "tests/audit/places.h"
 #include "tests/audit/tamper.h"

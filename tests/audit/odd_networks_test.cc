@@ -2,7 +2,7 @@
 // on one stops every node at once. The sanitizers make this test see overflows too.
 #include <gtest/gtest.h>
 
-#include "audit/hearing.h"
+#include "frozen/rule4/hearing.h"
 #include "tests/audit/network.h"
 
 namespace driftway::rule4 {

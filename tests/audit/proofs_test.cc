@@ -1,5 +1,5 @@
 // The two theorems of journal/proven-tier.md, against the best that we know colluders to do.
-#include "audit/proofs.h"
+#include "frozen/rule4/proofs.h"
 
 #include <gtest/gtest.h>
 

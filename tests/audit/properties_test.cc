@@ -1,5 +1,5 @@
 // What docs/verdict.md says must hold, in worlds, places and sizes that a seed draws.
-#include "audit/locate_region.h"
+#include "frozen/locate/locate_region.h"
 #include "tests/audit/random_world.h"
 #include "tests/support/known_bug.h"
 

@@ -1,4 +1,4 @@
-#include "audit/rivals.h"
+#include "frozen/locate/rivals.h"
 
 #include <gtest/gtest.h>
 

@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include "files/whole_file.h"
+#include "frozen/format1/audit.h"
 #include "log/memory_archive.h"
-#include "past/format1/audit.h"
 #include "store/sqlite_store.h"
 
 namespace driftway::format1 {

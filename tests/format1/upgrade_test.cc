@@ -1,9 +1,9 @@
-#include "past/format1/upgrade.h"
+#include "frozen/format1/upgrade.h"
 
 #include <gmock/gmock.h>
 
-#include "past/format1_tools/salvage.h"
-#include "past/format2/relays.h"
+#include "frozen/format1_tools/salvage.h"
+#include "frozen/format2/relays.h"
 #include "study/state.h"
 #include "tests/format1/fixtures.h"
 

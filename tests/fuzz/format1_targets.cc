@@ -1,6 +1,6 @@
 // What release 0.1.0 left on a disk.
-#include "past/format1/upgrade.h"
-#include "past/format1_tools/salvage.h"
+#include "frozen/format1/upgrade.h"
+#include "frozen/format1_tools/salvage.h"
 #include "tests/format1/fixtures.h"
 #include "tests/fuzz/mutator.h"
 #include "tests/fuzz/target.h"

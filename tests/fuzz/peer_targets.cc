@@ -2,7 +2,7 @@
 // to slip in there. The node must take them, live out the rest of that life, and then be able to restart.
 #include <set>
 
-#include "past/format1/structures.h"
+#include "frozen/format1/structures.h"
 #include "protocol/common/pieces.h"
 #include "protocol/peers/short_lists.h"
 #include "tests/fuzz/forger.h"

@@ -1,5 +1,5 @@
 // The scoring rule, on any small roster and any reports. A verdict that crashes would stop every node at once.
-#include "audit/rule4.h"
+#include "frozen/rule4/rule4.h"
 #include "geo/places.h"
 #include "tests/fuzz/mutator.h"
 #include "tests/fuzz/target.h"

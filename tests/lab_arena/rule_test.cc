@@ -2,7 +2,7 @@
 // Judge a change to the rule on many new seeds.
 #include <gtest/gtest.h>
 
-#include "audit/locate_land.h"
+#include "frozen/locate/locate_land.h"
 #include "lab/arena/score.h"
 #include "tests/support/known_bug.h"
 

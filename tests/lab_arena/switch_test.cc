@@ -2,11 +2,11 @@
 // cases.
 #include <gtest/gtest.h>
 
+#include "frozen/rule2/record.h"
+#include "frozen/standing/rule2.h"
+#include "frozen/standing/rule3.h"
 #include "lab/world/play.h"
 #include "log/report.h"
-#include "past/rule2/kept.h"
-#include "past/rule2/record.h"
-#include "past/rule3/kept.h"
 
 namespace driftway::arena {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "audit/charges.h"
+#include "frozen/rule4/charges.h"
 
 namespace driftway {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "past/rule2/table.h"
+#include "frozen/format2/table.h"
 #include "tests/log/chain.h"
 
 namespace driftway {

@@ -1,4 +1,4 @@
-#include "past/quarantine/quarantine.h"
+#include "protocol/quarantine/quarantine.h"
 
 #include <gtest/gtest.h>
 

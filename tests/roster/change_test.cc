@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "past/rule2/roster.h"
+#include "frozen/rule2/roster.h"
 #include "tests/roster/founders.h"
 
 namespace driftway::testing {

@@ -4,8 +4,8 @@
 #include <array>
 
 #include "base/random.h"
+#include "frozen/rule2/audit.h"
 #include "geo/sphere.h"
-#include "past/rule2/audit.h"
 #include "tests/audit/places.h"
 
 namespace driftway::test {

@@ -4,9 +4,9 @@
 
 #include "audit/parameters.h"
 #include "base/random.h"
+#include "frozen/rule3/rule3.h"
 #include "geo/places.h"
 #include "geo/sphere.h"
-#include "past/rule3/rule3.h"
 
 namespace driftway::test {
 namespace {

@@ -7,13 +7,13 @@
 
 #include <future>
 
-#include "audit/rule4.h"
 #include "base/parallel.h"
 #include "base/random.h"
+#include "frozen/rule1/rule1.h"
+#include "frozen/rule2/audit.h"
+#include "frozen/rule3/rule3.h"
+#include "frozen/rule4/rule4.h"
 #include "geo/places.h"
-#include "past/rule1/rule1.h"
-#include "past/rule2/audit.h"
-#include "past/rule3/rule3.h"
 
 namespace driftway {
 namespace {

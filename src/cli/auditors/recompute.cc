@@ -11,12 +11,12 @@
 #include "config/node_files.h"
 #include "files/content.h"
 #include "files/whole_file.h"
+#include "frozen/format1_tools/door.h"
 #include "node/anchored_log.h"
 #include "node/data_folder.h"
 #include "node/epoch_export.h"
 #include "node/inherit.h"
 #include "node/keeper_fetch.h"
-#include "past/format1_tools/door.h"
 #include "store/sqlite_store.h"
 
 #include "base/number_text.h"

@@ -9,11 +9,11 @@
 #include "config/node_files.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
+#include "frozen/format1_tools/door.h"
 #include "node/data_folder.h"
 #include "node/descriptors.h"
 #include "node/folder_owners.h"
 #include "node/inherit.h"
-#include "past/format1_tools/door.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {

@@ -1,8 +1,8 @@
 // All that nodes say to each other. Everything that matters is signed, so links are neither encrypted nor trusted.
 #pragma once
 
+#include "frozen/format1/door.h"
 #include "log/earlier_logs.h"
-#include "past/format1/door.h"
 #include "protocol/common/epoch_set.h"
 #include "protocol/events.h"
 #include "protocol/view.h"

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "frozen/format1/door.h"
 #include "log/earlier_logs.h"
-#include "past/format1/door.h"
 
 namespace driftway {
 

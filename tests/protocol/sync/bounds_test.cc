@@ -1,7 +1,7 @@
 // The largest values that a full roster can make fit the bounds that their receivers set.
 #include <gtest/gtest.h>
 
-#include "past/format2/relays.h"
+#include "frozen/format2/relays.h"
 #include "protocol/sync/state_pages.h"
 
 namespace driftway {

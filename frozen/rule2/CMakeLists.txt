@@ -1,0 +1,1 @@
+driftway_library(rule2 driftway_standing)

@@ -1,0 +1,61 @@
+// Step 2: witnesses near each other that are quick with each other form a cohort.
+//
+// A liar has no quick pair with an honest relay. So a cohort holds both kinds only if colluders with real
+// machines at the place supply kQuickShare of the pairs between them.
+#pragma once
+
+#include <vector>
+
+#include "frozen/rule2/evidence.h"
+
+namespace driftway::rule2 {
+
+struct Cohort {
+  enum class Kind : std::uint8_t {
+    kStray,    // One relay that joined nobody, filed nothing or has no standing. It is judged alone.
+    kExposed,  // It is small enough to be all liars, and must answer a charge.
+    kAnchor    // It is too large for that.
+  };
+
+  Kind kind = Kind::kStray;
+  std::vector<std::uint32_t> relays;
+  std::vector<std::uint32_t> sides;
+  bool is_branch = false;  // It is a side that was cut from an anchor.
+
+  std::int64_t size() const { return std::ssize(relays); }
+};
+
+// Those of one cohort and one town that are in one party.
+struct Side {
+  std::uint32_t cohort = 0;
+  std::uint32_t town = 0;
+  std::uint32_t party = 0;
+  bool outlying = false;  // It is in an anchor, but not in its core.
+  std::int64_t size = 0;
+  std::int64_t outrunners = 0;
+  std::int64_t objectors = 0;  // Those who are far too slow with many of their own party.
+  std::int64_t shunned = 0;    // Those of them who get no answer from as many.
+  std::int64_t in_credit = 0;
+  std::int64_t in_debt = 0;
+};
+
+struct Cohorts {
+  explicit Cohorts(const Evidence& evidence);
+
+  std::vector<Cohort> all;
+  std::vector<Side> sides;
+
+  // By relay:
+  std::vector<std::uint32_t> cohort_of;
+  std::vector<std::uint32_t> party_of;  // As cohorts, but by the pairs within kNextTown alone.
+  std::vector<std::uint32_t> side_of;
+  std::vector<bool> outruns;  // It is in no anchor, and beats light toward one.
+  std::vector<bool> present;  // It is founded, and is no stray that congestion makes slow with everybody.
+  std::vector<bool> shunned;  // As in Side.
+
+  void cut_off(const Evidence& evidence, std::uint32_t side);  // From its cohort, as a new one.
+
+  Cohort::Kind kind_of(std::uint32_t relay) const { return all[cohort_of[relay]].kind; }
+};
+
+}  // namespace driftway::rule2

@@ -1,0 +1,1 @@
+driftway_library(standing driftway_format2 driftway_rule4)

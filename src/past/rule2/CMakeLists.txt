@@ -1,1 +1,0 @@
-driftway_library(rule2 driftway_format2)
