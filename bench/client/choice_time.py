@@ -4,6 +4,7 @@ Usage: choice_time.py BUILD FOLDER, where `BUILD/bench/month_log 9000 FOLDER` fi
 """
 
 import importlib
+import os
 import shutil
 import socket
 import statistics
@@ -16,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/faults"))
-from tor_documents import Router, consensus
+from tor_documents import Router, consensus, trust_authorities
 
 REPEATS = 201
 FILTERS: list[dict[str, Any]] = [
@@ -39,6 +40,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch, socket.create_server(("127.0.0.1", 0)) as silent:
         subprocess.check_output(["cmake", "--install", build, "--component", "python", "--prefix", scratch])
         sys.path.insert(0, scratch)
+        os.environ.update(trust_authorities(folder))
         state = shutil.copy(folder / "hour.state", scratch)
         source = f"127.0.0.1:{silent.getsockname()[1]}"
         follower = importlib.import_module("driftway_audit").Follower(state=state, sources=source, timeout=3600)

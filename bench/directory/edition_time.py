@@ -19,7 +19,7 @@ from pathlib import Path
 from nacl.signing import SigningKey
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/faults"))
-from tor_documents import Router, consensus, onionoo, strangers
+from tor_documents import Router, consensus, onionoo, strangers, trust_authorities
 
 PROGRAM, FOLDER, RELAYS = Path(sys.argv[1]).resolve(), Path(sys.argv[2]), int(sys.argv[3])
 SAMPLE = Router("F" * 40, "127.9.8.7")
@@ -90,6 +90,7 @@ def measure(name: str, words: str) -> None:
 
 FOLDER.mkdir(parents=True, exist_ok=True)
 os.chdir(FOLDER)
+os.environ.update(trust_authorities(Path()))
 if not Path("requests.csv").exists():
     make_inputs()
 for kind in ("directory", "consensus", "onionoo"):

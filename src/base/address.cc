@@ -79,6 +79,15 @@ bool is_private(const IpAddress& ip) {
   return std::ranges::any_of(kPrivate, [&](const Prefix& prefix) { return prefix.holds(ip); });
 }
 
+bool has_public_address(const Addresses& addresses) {
+  constexpr std::array<Prefix, 5> kReserved{
+      {{"192.0.2.0", 24}, {"198.51.100.0", 24}, {"203.0.113.0", 24}, {"198.18.0.0", 15}, {"2001:db8::", 32}}};
+  return std::ranges::any_of(addresses.all(), [&](const IpAddress& ip) {
+    return !is_private(ip) && !is_loopback(ip) &&
+           std::ranges::none_of(kReserved, [&](const Prefix& prefix) { return prefix.holds(ip); });
+  });
+}
+
 // A server that listens on both families logs 192.0.2.1 as ::ffff:192.0.2.1, and people copy that.
 IpAddress parse_ip(std::string_view text) {
   const IpAddress written = ip_as_written(text);

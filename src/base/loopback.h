@@ -22,4 +22,7 @@ inline bool receives(const Endpoint& bound, const Endpoint& target) {
 // Whether it is for use inside one site or provider (RFC 1918, 6598 and 4193).
 bool is_private(const IpAddress& ip);
 
+// Whether the Internet routes one of them: it is not private or loopback, nor kept for examples or benchmarks.
+bool has_public_address(const Addresses& addresses);
+
 }  // namespace driftway

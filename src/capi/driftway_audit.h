@@ -150,7 +150,8 @@ void driftway_snapshot_free(const driftway_snapshot* snapshot);
  *   any_evidence  A switch: a country's weaker relays pass too.
  *   all           A switch: so do those that are not verified.
  *   groups        The path of a CSV file of group,countries, whose groups the lists may use.
- *   consensus     The path of a Tor consensus. Only its running routers pass. The next three need it.
+ *   consensus     The path of a Tor consensus, with Tor's cached-certs beside it, by which its signatures are
+ *                 checked. Only its running routers pass. The next three need it.
  *   hop           "entry", "middle" or "exit": the router must suit it.
  *   flags         It must have all of these, such as "Fast,Stable".
  *   least_bandwidth  And at least this weight.

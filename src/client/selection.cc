@@ -5,29 +5,46 @@
 
 #include "base/quoted_text.h"
 #include "client/failure.h"
-#include "files/content.h"
+#include "files/tor_key.h"
 #include "files/whole_file.h"
 
 namespace driftway::client {
 namespace {
 
-// Parsing is most of a choice's time, so the last consensus is kept. Its bytes, unlike its dates, show any change.
-std::shared_ptr<const TorConsensus> consensus_at(const std::filesystem::path& path) {
-  struct Last {
-    std::mutex mutex;
-    std::string text;
-    std::shared_ptr<const TorConsensus> parsed;
-  };
-  static Last& last = *new Last;  // Never destroyed, since a caller's thread may still choose while the program exits.
-  std::string text = read_file(path);
-  const std::scoped_lock lock(last.mutex);
-  if (!last.parsed || text != last.text) {
-    last.parsed =
-        std::make_shared<const TorConsensus>(parse_tor_consensus(as_text(text, path.string()), path.string()));
-    last.text = std::move(text);
+// Reading is most of a choice's time, so the last consensus is kept. Its bytes, unlike its dates, show any change.
+class LastConsensus {
+ public:
+  static LastConsensus& one() {
+    static LastConsensus& last = *new LastConsensus;  // Never destroyed: a caller's thread may choose during the exit.
+    return last;
   }
-  return last.parsed;
-}
+
+  std::shared_ptr<const TorConsensus> at(const std::filesystem::path& path) {
+    std::string text = read_file(path);
+    const std::scoped_lock lock(mutex_);
+    if (!parsed_ || text != text_) {
+      if (is_exiting_) throw Cancelled();
+      parsed_ = std::make_shared<const TorConsensus>(parse_tor_consensus(text, path));
+      text_ = std::move(text);
+    }
+    return parsed_;
+  }
+
+ private:
+  // OpenSSL frees its state at the exit, under any check of signatures. A handler that is set after its own runs first.
+  LastConsensus() {
+    tor_digest("sha1", {});
+    std::atexit([] {
+      const std::scoped_lock lock(one().mutex_);
+      one().is_exiting_ = true;
+    });
+  }
+
+  std::mutex mutex_;
+  std::string text_;
+  std::shared_ptr<const TorConsensus> parsed_;
+  bool is_exiting_ = false;
+};
 
 }  // namespace
 
@@ -63,7 +80,7 @@ Selection::Selection(const Settings& settings, Spelling its_spelling) : spelling
 Selected::Selected(const Verdict& verdict, const Selection& selection, WallTime now)
     : choice(verdict, selection.filter, selection.spelling) {
   if (selection.consensus.empty()) return;
-  consensus = failing_as(Cause::kBadFile, [&] { return consensus_at(selection.consensus); });
+  consensus = failing_as(Cause::kBadFile, [&] { return LastConsensus::one().at(selection.consensus); });
   routers = join_consensus(choice, verdict, *consensus, selection.tor, now);
 }
 

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "base/loopback.h"
 #include "base/quoted_text.h"
 #include "directory/directory_file.h"
 #include "files/csv_writer.h"
@@ -10,7 +11,6 @@
 namespace driftway {
 namespace {
 
-constexpr std::chrono::hours kOldestSource{27};  // Tor uses a consensus for its three hours, and a day more.
 constexpr std::chrono::hours kMostAhead{1};
 // An Onionoo document that was filtered, as by country, looks whole. Tor loses far fewer than this in an hour.
 constexpr std::size_t kMostLostPercentAnHour = 10;
@@ -47,6 +47,15 @@ void add_possible_ids(const CsvRow& bad_row, std::set<std::string>& ids) {
 Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest> requests, const DraftBasis& basis,
                      WallTime now) {
   Draft draft{.skipped = source.skipped, .source_time = std::min(source.valid_after, now), .misdated = basis.misdated};
+  if (now > source.valid_until) {
+    draft.refusal = fmt::format(
+        "Tor's list expired at {}. Get a new one: an idle Tor stops fetching them, unless its torrc has "
+        "DormantTimeoutEnabled 0",
+        utc_text(source.valid_until));
+  }
+  if (source.signers == TorSigners::kUnchecked)
+    draft.notes.emplace_back(
+        "this private network's consensus has no cached-certs beside it, so its signatures were not checked");
   ListedRelays wishes = basis.last;
   for (const auto& [id, asked] : requests) {
     const std::pair dated(id, utc_text(asked.endorsed_at.value()));
@@ -65,6 +74,12 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
 
   for (const auto& [id, wish] : wishes) {
     const Addresses& asked = wish.listing.addresses;
+    if (source.signers != TorSigners::kKnown && has_public_address(asked)) {
+      draft.refusal = fmt::format(
+          "the consensus is a private network's, and relay {} is on the Internet. If that is meant, list that "
+          "network's authorities in {}",
+          quoted_text(id), kTorAuthoritiesVariable);
+    }
     const auto router = running.find(id);
     const Addresses addresses = router == running.end() ? Addresses{} : router->second.only(asked.families());
     if (addresses.families() == 0) {
@@ -86,9 +101,7 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
     draft.doubts.push_back(fmt::format("{} of the last edition's {} relays are gone, so this may be only a part of Tor",
                                        lost, basis.last.size()));
   }
-  if (now > source.valid_after + kOldestSource) {
-    draft.doubts.push_back(fmt::format("Tor's list is from {}, which is over a day ago", utc_text(source.valid_after)));
-  } else if (source.valid_after > now + kMostAhead) {
+  if (source.valid_after > now + kMostAhead) {
     draft.doubts.push_back(fmt::format("Tor's list is from {}, which is in the future", utc_text(source.valid_after)));
   } else if (basis.last_source_time && source.valid_after < *basis.last_source_time) {
     draft.doubts.push_back(fmt::format("Tor's list is from {}, and the last edition had a newer one, from {}",
@@ -97,9 +110,15 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
   return draft;
 }
 
-Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBasis& basis) {
-  const bool is_signed = edition_of(text, name) && parse_directory(text, name).edition;
+Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBasis& basis, WallTime now) {
   Draft draft;
+  const bool is_signed = edition_of(text, name).has_value();
+  if (is_signed) {
+    draft.source_time = source_time_of(text, name);
+    draft.valid_until = parse_directory(text, name).edition.value().valid_until;
+    if (now > draft.valid_until)
+      draft.refusal = fmt::format("{} expired at {}. Get a newer edition", name, utc_text(*draft.valid_until));
+  }
   std::set<std::string> named;
   std::set<std::string> disputed;
   std::string id;

@@ -33,7 +33,9 @@ struct Draft {
   std::vector<std::string> skipped;     // Each names a row or a relay, and says why it was not taken.
   std::vector<std::string> notes;       // Such as that a relay is listed at other addresses than it asked for.
   std::vector<std::string> doubts;      // Signs that the source is not whole, or not current.
+  std::optional<std::string> refusal;   // Why it must not be used, even with force: as that its source has expired.
   std::optional<WallTime> source_time;  // Of Tor's list.
+  std::optional<WallTime> valid_until;  // Of a source that is itself an edition. Signing it again must not renew it.
   MisdatedRequests misdated;
 };
 
@@ -50,7 +52,7 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
 
 // From CSV of id,key,address, for whose keys the maintainer vouches. A relay with a bad row keeps its last listing.
 // Throws Error, naming the file.
-Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBasis& basis);
+Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBasis& basis, WallTime now);
 
 // The rows of an edition: CSV of id,key,address,endorsed.
 std::string edition_rows(const ListedRelays& relays);

@@ -1,10 +1,9 @@
 #include "directory/endorsement.h"
 
-#include <fmt/ranges.h>
 #include <openssl/pem.h>
 #include <openssl/rsa.h>
-#include <openssl/sha.h>
 
+#include "files/tor_key.h"
 #include "files/whole_file.h"
 
 namespace driftway {
@@ -28,21 +27,13 @@ bool is_identity_key(const EVP_PKEY* key) {
   return key != nullptr && EVP_PKEY_get_base_id(key) == EVP_PKEY_RSA && EVP_PKEY_get_bits(key) == kIdentityBits;
 }
 
-std::string fingerprint_of_key(const Bytes& public_key) {
-  std::array<std::uint8_t, SHA_DIGEST_LENGTH> hash{};
-  SHA1(public_key.data(), public_key.size(), hash.data());
-  return fmt::format("{:02X}", fmt::join(hash, ""));
-}
-
 Digest endorsed_message(const Digest& request, WallTime made_at) { return hash_of("endorsement", request, made_at); }
 
 }  // namespace
 
 void Endorsement::check(std::string_view id, const Digest& request) const {
-  require(fingerprint_of_key(identity_key) == id, "it is endorsed by another relay's identity key");
-  const std::uint8_t* start = identity_key.data();
-  const std::shared_ptr<EVP_PKEY> key(d2i_PublicKey(EVP_PKEY_RSA, nullptr, &start, std::ssize(identity_key)),
-                                      EVP_PKEY_free);
+  require(tor_key_fingerprint(identity_key) == id, "it is endorsed by another relay's identity key");
+  const TorKey key(identity_key);
   require(is_identity_key(key.get()), "its endorsement has no Tor identity key");
   const Digest message = endorsed_message(request, made_at);
   require(EVP_DigestVerify(pss_context(EVP_DigestVerifyInit, key.get()).get(), signature.data(), signature.size(),
@@ -64,7 +55,7 @@ TorIdentity::TorIdentity(const std::filesystem::path& secret_id_key) {
   i2d_PublicKey(key_.get(), &start);
 }
 
-std::string TorIdentity::fingerprint() const { return fingerprint_of_key(public_key_); }
+std::string TorIdentity::fingerprint() const { return tor_key_fingerprint(public_key_); }
 
 Endorsement TorIdentity::endorse(const Digest& request, WallTime now) const {
   const Digest message = endorsed_message(request, now);

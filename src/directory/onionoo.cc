@@ -10,6 +10,8 @@ namespace {
 
 using Details = nlohmann::json;
 
+constexpr std::chrono::hours kConsensusLife{3};  // Onionoo gives only the start of the consensus that it read.
+
 const Details& member_of(const Details& object, const char* name, Details::value_t type) {
   const auto found = object.find(name);
   if (found == object.end() || found->type() != type) {
@@ -81,6 +83,7 @@ TorConsensus consensus_in(std::string text, std::string_view name) {
   }
   const std::string published = member_of(document, "relays_published", Details::value_t::string);
   taker.consensus.valid_after = parse_utc(published);
+  taker.consensus.valid_until = taker.consensus.valid_after + kConsensusLife;
   return std::move(taker.consensus);
 }
 

@@ -1,2 +1,3 @@
 find_library(CSV_LIBRARY csv REQUIRED)
-driftway_library(files driftway_audit ${CSV_LIBRARY} PkgConfig::zstd)
+find_package(OpenSSL 3 REQUIRED COMPONENTS Crypto)
+driftway_library(files driftway_audit ${CSV_LIBRARY} PkgConfig::zstd OpenSSL::Crypto)

@@ -1,5 +1,4 @@
 // Reads a Tor consensus, in either flavour ("ns" or "microdesc"), as Tor's directory protocol, version 3, defines it.
-// It checks no signature, so the file must come from somewhere that is trusted, such as one's own Tor.
 #pragma once
 
 #include <filesystem>
@@ -8,6 +7,7 @@
 
 #include "base/address.h"
 #include "base/numbers.h"
+#include "files/tor_signatures.h"
 
 namespace driftway {
 
@@ -25,6 +25,7 @@ struct TorConsensus {
   std::vector<std::string> known_flags;
   std::vector<TorRouter> routers;
   std::vector<std::string> skipped;  // For each router whose lines are malformed: the file, the line and the cause.
+  TorSigners signers = TorSigners::kKnown;
 };
 
 // As TorRouter has it, from any of Tor's spellings: in either case, in groups, after a `$`, or before `~NICKNAME` or
@@ -32,7 +33,10 @@ struct TorConsensus {
 std::optional<std::string> tor_fingerprint(std::string_view text);
 
 // Throws an Error that names the file if it is no consensus, or is cut short, or has a second document after it.
-TorConsensus parse_tor_consensus(std::string_view text, std::string_view name);
-TorConsensus read_tor_consensus(const std::filesystem::path& path);
+TorConsensus parse_unchecked_tor_consensus(std::string_view text, std::string_view name);
+
+// This also throws unless most of its authorities have signed it. `content` is that of the file at `path`.
+TorConsensus parse_tor_consensus(std::string_view content, const std::filesystem::path& path,
+                                 TorUse use = TorUse::kActing);
 
 }  // namespace driftway

@@ -20,19 +20,19 @@ std::string three_rows() {
 
 TEST(DraftFromCsv, EveryCutIsRefusedOrDoubtedOrChangesNothing) {
   const std::string whole = three_rows();
-  const DraftBasis basis{draft_from_csv(whole, "d.csv", {}).relays};
+  const DraftBasis basis{draft_from_csv(whole, "d.csv", {}, {}).relays};
   for (std::size_t size = whole.find('\n'); size <= whole.size(); ++size) {
-    const Draft draft = draft_from_csv(whole.substr(0, size), "d.csv", basis);
+    const Draft draft = draft_from_csv(whole.substr(0, size), "d.csv", basis, {});
     EXPECT_EQ(draft.doubts.empty(), edition_rows(draft.relays) == edition_rows(basis.last)) << size;
   }
 }
 
 TEST(DraftFromCsv, NamesBadRowsAndKeepsTheirRelaysAsTheyWere) {
-  const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}).relays, {"c"}};
+  const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}, {}).relays, {"c"}};
   const Draft draft =
       draft_from_csv("id,key,address\n" + row("a", "nowhere") + row("b", "::1") + row("b", "::2") +
                          row("d", "::1,more") + row("e", "192.0.2.5:443") + row("f\u00e9", "::1") + row("g", "0.0.0.0"),
-                     "d.csv", basis);
+                     "d.csv", basis, {});
   EXPECT_THAT(draft.skipped,
               ElementsAre(HasSubstr("line 2: address"), HasSubstr("line 4: id \"b\""), HasSubstr("line 5"),
                           HasSubstr("line 7: an id"), HasSubstr("line 8: 0.0.0.0")));
@@ -42,12 +42,24 @@ TEST(DraftFromCsv, NamesBadRowsAndKeepsTheirRelaysAsTheyWere) {
 }
 
 TEST(DraftFromCsv, TakesNoPlaceholderForAKey) {
-  const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}).relays};
+  const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}, {}).relays};
   std::string text = three_rows();
   text.replace(text.rfind(std::string(64, 'a')), 64, 64, '0');
-  const Draft draft = draft_from_csv(text, "d.csv", basis);
+  const Draft draft = draft_from_csv(text, "d.csv", basis, {});
   EXPECT_EQ(edition_rows(draft.relays), edition_rows(basis.last));
   EXPECT_THAT(draft.skipped, ElementsAre(HasSubstr("all zeros")));
+}
+
+TEST(DraftFromTor, TakesAPrivateNetworksWordForNoRelayOnTheInternet) {
+  const auto refusal = [](TorSigners signers, const char* listed_at) {
+    const DraftBasis basis{draft_from_csv("id,key,address\n" + row("A", listed_at), "d.csv", {}, {}).relays};
+    return draft_from_tor({.routers = {{"", "A", parse_addresses("10.0.0.9")}}, .signers = signers}, {}, basis, {})
+        .refusal;
+  };
+  EXPECT_THAT(refusal(TorSigners::kOfItsFolder, "11.0.0.1"), testing::Optional(HasSubstr("on the Internet")));
+  EXPECT_THAT(refusal(TorSigners::kUnchecked, "10.0.0.1 2a00::1"), testing::Optional(HasSubstr("on the Internet")));
+  EXPECT_FALSE(refusal(TorSigners::kOfItsFolder, "10.0.0.1"));
+  EXPECT_FALSE(refusal(TorSigners::kKnown, "11.0.0.1"));
 }
 
 TEST(DraftFromTor, FollowsTorsAddressesInTheFamiliesThatWereAskedFor) {
@@ -80,11 +92,11 @@ TEST(DraftFromTor, ColludersWhoStopTheirRoutersHoldUpOneEditionAndAFilteredListA
 }
 
 TEST(DraftFromCsv, KeepsEveryRelayOfARowWithACellTooManyOrWithStrayQuotes) {
-  const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}).relays};
+  const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}, {}).relays};
   for (const std::string& text :
        {"id,key,address\n" + row("a", "192.0.2.11,::1") + row("b", "\"192.0.2.22") + row("c", "192.0.2.33\""),
         std::string("address,id,key\n::1,::2,a,k\n::1,::2,b,k\n::1,::2,c,k\n")}) {
-    const Draft draft = draft_from_csv(text, "d.csv", basis);
+    const Draft draft = draft_from_csv(text, "d.csv", basis, {});
     EXPECT_EQ(edition_rows(draft.relays), edition_rows(basis.last));
     EXPECT_THAT(draft.doubts, ElementsAre());
   }
@@ -96,7 +108,7 @@ TEST(Draft, BansAFingerprintInEachOfTorsSpellings) {
   for (const std::string& ban : {std::string(40, 'e'), "$" + id, "$" + id + "~nick", "$" + id + "=nick", groups}) {
     const DraftBasis basis{{{id, {{{}, parse_addresses("192.0.2.9")}}}}, {ban}};
     for (const Draft& draft : {draft_from_tor({.routers = {{"", id, parse_addresses("192.0.2.9")}}}, {}, basis, {}),
-                               draft_from_csv("id,key,address\n" + row(id, "192.0.2.9"), "d.csv", basis)}) {
+                               draft_from_csv("id,key,address\n" + row(id, "192.0.2.9"), "d.csv", basis, {})}) {
       EXPECT_THAT(draft.relays, ElementsAre()) << ban;
       EXPECT_THAT(draft.doubts, ElementsAre()) << ban;
     }

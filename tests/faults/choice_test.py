@@ -5,6 +5,7 @@ import contextlib
 import csv
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -18,6 +19,7 @@ from pathlib import Path
 from known_bugs import known_bug, promise
 from mirrors import DAY_S, MirrorsTest
 from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, need, run, until
+from tor_documents import Authority, authorities, signed, trust_authorities
 
 NOBODY = f"${'0' * 40},${'F' * 40}"
 TOO_FEW = 2
@@ -36,6 +38,7 @@ class ChoiceTest(MirrorsTest):
     def setUp(self):
         super().setUp()
         self.out = self.folder / "exits.conf"
+        self.environment |= trust_authorities(self.folder)
         self.calls = self.folder / "calls"
         self.hook = ["--hook", f'echo "$DRIFTWAY_EPOCH $DRIFTWAY_RELAYS $DRIFTWAY_REFUSAL" >> {self.calls}']
 
@@ -71,9 +74,8 @@ class ChoiceTest(MirrorsTest):
             identity = base64.b64encode(place.to_bytes(20)).decode().rstrip("=")
             lines += [f"r n{place} {identity} {end} {row['address']} 443 0", f"s Running {flags_of(place)}"]
             lines += [f"w Bandwidth={place}"]
-        lines += ["directory-footer", "directory-signature 0 0", "-----BEGIN SIGNATURE-----", "-----END SIGNATURE-----"]
         path = self.folder / "consensus"
-        path.with_suffix(".new").write_text("\n".join(lines) + "\n")
+        path.with_suffix(".new").write_text(signed("\n".join([*lines, "directory-footer", ""])))
         return path.with_suffix(".new").rename(path)
 
     def test_an_empty_choice_fails_and_names_its_filter(self):
@@ -130,6 +132,50 @@ class ChoiceTest(MirrorsTest):
         consensus.write_text(consensus.read_text().partition("r n40 ")[0])
         done = self.fetch(*joined, "--format", "torrc")
         self.assertEqual((done.returncode, "cut short" in done.stderr, NOBODY in done.stdout), (1, True, True))
+
+    def test_a_consensus_is_believed_only_as_most_authorities_signed_it(self):
+        path, certificates = self.consensus(lambda _: "Exit"), self.folder / "cached-certs"
+        whole, genuine, every = path.read_text(), certificates.read_text(), self.rows("--consensus", path)
+        ours, strangers = authorities()[:3], authorities()[4:]
+        stolen = [Authority(own.identity, other.signing) for own, other in zip(ours, strangers, strict=True)]
+        self_made = "".join(each.certificate(certifier=each.signing) for each in stolen)
+        expired = "".join(each.certificate("2001-01-01 00:00:00") for each in stolen)
+        steered = whole.replace("Bandwidth=1\n", "Bandwidth=999999\n")
+        router = steered[steered.index("r n1 ") : steered.index("r n2 ")]
+        for text, keys, cause in (
+            (steered, genuine, "forged"),
+            (signed(steered, stolen), genuine, "forged"),
+            (signed(steered, stolen), self_made + genuine, "forged"),
+            (signed(steered, stolen), expired + genuine, "forged"),
+            (signed(re.sub("valid-after ....", "valid-after 2000", steered), stolen), expired + genuine, "forged"),
+            (signed(steered, stolen[:2] + ours[2:]), genuine, "from 1 of"),
+            (signed(steered, strangers), genuine, "private network"),
+            (signed(steered, ours[:2] * 2), genuine, "from 2 of Tor's 4"),
+            (f"{whole}{router}-----END SIGNATURE-----\n", genuine, "follows the footer"),
+            (f"@{whole.partition('directory-signature')[0]}".replace("\n", "\n@") + f"\n{steered}", genuine, "forged"),
+            (whole, genuine[: len(genuine) // 4], "lacks their current certificates"),
+        ):
+            path.write_text(text)
+            certificates.write_text(keys)
+            done = self.fetch("--consensus", path, "--format", "torrc")
+            self.assertEqual((done.returncode, NOBODY in done.stdout), (1, True), cause)
+            self.assertIn(cause, done.stderr)
+
+        certificates.write_text((expired + self_made[:-500] + "\n" + genuine).replace("\n", "\r\n"))
+        path.write_text("\ufeff@type network-status-microdesc-consensus-3 1.0\n" + whole.replace("\n", "\r\n"))
+        link = self.folder / "elsewhere/link"
+        link.parent.mkdir()
+        link.symlink_to(path)
+        self.assertEqual(self.rows("--consensus", link), every)
+
+    def test_follow_takes_a_consensus_once_its_certificates_have_come(self):
+        consensus = self.consensus(lambda _: "Exit")
+        (self.folder / "cached-certs").unlink()
+        self.fetch()
+        self.follow(self.honest, "--consensus", consensus, *self.hook)
+        need(lambda: self.calls.exists() and "cached-certs" in self.calls.read_text(), "the refusal")
+        trust_authorities(self.folder)
+        self.await_list(f"Epoch {self.last},")
 
     @unittest.skipUnless(shutil.which("tor"), "its package starts a service, so `make test` does not install it")
     def test_tor_takes_each_fragment_and_forgets_the_lines_before_it(self):

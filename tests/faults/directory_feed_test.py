@@ -15,7 +15,7 @@ import unittest
 from unittest import mock
 
 from network import LOCAL_PORT, PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until
-from tor_documents import Router, consensus, onionoo, strangers
+from tor_documents import Router, authorities, consensus, onionoo, signed, strangers, trust_authorities
 
 URL = "http://10.0.0.1:8080/directory.csv"
 
@@ -44,6 +44,7 @@ class DirectoryFeedTest(NetworkTest):
         self.published.parent.mkdir()
         self.signer = run(PROGRAM, "keygen", self.folder / "directory.key").strip()
         self.routers = []
+        self.enterContext(mock.patch.dict(os.environ, trust_authorities(self.folder)))
 
     def tor_relay(self, founder=True):
         """A machine with one relay, whose id is the fingerprint of keys that Tor itself makes."""
@@ -332,10 +333,49 @@ class DirectoryFeedTest(NetworkTest):
         self.make_genesis()
         self.publish()
         edition = self.published.read_text()
-        for hours_old, cause in ((20, "had a newer one"), (-2000, "in the future")):
+        for hours_old, cause in ((1, "had a newer one"), (-2000, "in the future")):
             done = self.publish(text=consensus(self.routers[:1], hours_old=hours_old))
             self.assertEqual((done.returncode, self.published.read_text()), (1, edition))
             self.assertIn(cause, done.stderr)
+
+    def test_a_forged_consensus_moves_no_relay(self):
+        self.tor_relay()
+        self.make_genesis()
+        self.publish()
+        edition = self.published.read_text()
+        done = self.publish("--force", text=consensus(self.routers).replace(self.routers[0].ipv4, "198.18.0.1"))
+        self.assertEqual((done.returncode, self.published.read_text()), (1, edition))
+        self.assertIn("forged", done.stderr)
+
+    def test_no_source_that_has_expired_is_signed_as_new(self):
+        self.tor_relay()
+        self.make_genesis()
+        self.publish("--valid-epochs", 100)
+        edition = self.published.read_text()
+        again = [PROGRAM, "directory", "--directory", self.published, "--genesis", self.genesis, "--force"]
+        again += ["--key", self.folder / "directory.key", "--out", self.folder / "again.csv", "--valid-epochs", 1000]
+        run(*again)
+        ends = [text.split("valid-until=")[1].split()[0] for text in (edition, (self.folder / "again.csv").read_text())]
+        self.assertEqual(*ends)
+        with self.hours_ahead(3):
+            for done in (self.publish("--force"), self.publish("--force", kind=onionoo), attempt(*again)):
+                self.assertEqual((done.returncode, self.published.read_text()), (1, edition))
+                self.assertIn("expired at", done.stderr)
+
+    def test_only_a_private_network_may_name_its_own_authorities(self):
+        self.tor_relay()
+        self.make_genesis()
+        del os.environ["DRIFTWAY_TOR_AUTHORITIES"]
+        private, public = (consensus([*self.routers, Router("A" * 40, at)]) for at in ("10.9.9.9", "11.9.9.9"))
+        self.assertIn("from 3 of Tor's 7", self.publish(text=private).stderr)
+        self.assertEqual(self.publish(text=signed(private, authorities())).returncode, 0)
+        self.assertIn("from 0 of Tor's 9", self.publish(text=signed(public, authorities())).stderr)
+        (self.folder / "cached-certs").unlink()
+        printing = [PROGRAM, "directory", "--consensus", self.folder / "source", "--requests", self.requests]
+        for text, code in ((public, 1), (private, 0)):
+            self.assertIn("without Tor's cached-certs", self.publish(text=text).stderr)
+            done = attempt(*printing, "--network", "trial")
+            self.assertEqual((done.returncode, "checked" in done.stderr), (code, True))
 
     def test_an_unreadable_entry_among_the_requests_is_named_and_skipped(self):
         self.tor_relay()
@@ -356,11 +396,11 @@ class DirectoryFeedTest(NetworkTest):
         self.assertIn("wrong clock", self.publish().stderr)
         before = self.listed()
         with self.hours_ahead(9):
-            self.assertEqual(self.publish().returncode, 0)
+            self.assertEqual(self.publish(text=consensus(self.routers, hours_old=-9)).returncode, 0)
         self.assertEqual(self.listed(), before)
         self.published = self.published.with_name("under-a-new-key.csv")
         with self.hours_ahead(9):
-            self.assertEqual(self.publish().returncode, 0)
+            self.assertEqual(self.publish(text=consensus(self.routers, hours_old=-9)).returncode, 0)
         self.assertEqual(self.listed(), before)
 
     def test_a_run_under_a_slow_clock_bans_no_request(self):
@@ -378,10 +418,12 @@ class DirectoryFeedTest(NetworkTest):
         for kind in (consensus, onionoo):
             self.published.unlink(missing_ok=True)
             whole = kind(self.routers)
-            done = self.publish(kind=kind, text=whole.replace("198.18.3.255", "198.18.3.256").replace("\n", "\r\n"))
+            issued = signed if kind is consensus else str
+            misspelt = issued(whole.replace("198.18.3.255", "198.18.3.256"))
+            done = self.publish(kind=kind, text=misspelt.replace("\n", "\r\n"))
             self.assertRegex(done.stderr, r"skipped .*source, (line|relay) \d+: .*198.18.3.256")
             self.assertEqual(list(self.listed()), sorted(router.fingerprint for router in ours))
-            for saved in ("\ufeff" + whole, whole.rstrip(), "\n" + whole.replace("\n", " \t\n\n")):
+            for saved in ("\ufeff" + whole, whole.rstrip(), "\n" + issued(whole.replace("\n", " \t\n\n"))):
                 done = self.publish(kind=kind, text=saved)
                 self.assertEqual((done.stdout, "skipped" in done.stderr), ("id,key,address,change\n", False))
             edition = self.published.read_text()
@@ -389,7 +431,7 @@ class DirectoryFeedTest(NetworkTest):
                 (whole[: whole.index("\n", len(whole) // 2) + 1], "cut short"),
                 (whole[:-3], "cut short"),
                 (kind(self.routers[:-2]), "2 of the last edition's 4"),
-                (kind(self.routers, hours_old=30), "over a day ago"),
+                (kind(self.routers, hours_old=3), "expired at"),
             ):
                 done = self.publish(kind=kind, text=text)
                 self.assertIn(cause, done.stderr)

@@ -80,6 +80,9 @@ class TorTest(MirrorsTest):
         self.assertFalse(any(tor.reaches(host, self.port, user, 3) for host, user in stopped), name)
 
     def test_each_hop_keeps_to_its_list_and_a_refusal_carries_nothing(self):
+        shutil.copy(self.network.consensus.with_name("cached-certs"), self.folder)
+        self.environment["DRIFTWAY_TOR_AUTHORITIES"] = ",".join(re.findall(r"v3ident=(\w+)", self.network.shared))
+        self.assertEqual(self.fetch("--consensus", self.network.consensus.with_name("cached-consensus")).returncode, 0)
         consensus = ["--consensus", shutil.copy(self.network.consensus, self.folder / "consensus")]
         cases = [(hop, hop, "--country", "NL") for hop in ("entry", "middle", "exit")]
         cases += [

@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "files/utc_time.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace {
@@ -57,7 +56,7 @@ TEST(TorConsensus, IsReadInEitherFlavour) {
   std::string microdesc = changed(" AAAAAAAAAAAAAAAAAAAAAAAAAAA ", " ");
   boost::replace_first(microdesc, "version 3", "version 3 microdesc");
   for (const std::string& text : {kConsensus, microdesc, changed("\n", "\r\n")}) {
-    const TorConsensus consensus = parse_tor_consensus(text, "it");
+    const TorConsensus consensus = parse_unchecked_tor_consensus(text, "it");
     EXPECT_EQ(consensus.valid_until, parse_utc("2027-01-08T16:00:00Z"));
     EXPECT_EQ(consensus.known_flags.size(), 6U);
     ASSERT_EQ(consensus.routers.size(), 2U);
@@ -69,25 +68,20 @@ TEST(TorConsensus, IsReadInEitherFlavour) {
   }
 }
 
-TEST(TorConsensus, ThatWasAlteredAfterItsSigningIsRefused) {
-  UNDER_KNOWN_BUG("tors-signatures-are-not-checked");
-  EXPECT_THROW(parse_tor_consensus(changed("Bandwidth=1200", "Bandwidth=999999"), "it"), Error);
-}
-
 TEST(TorConsensus, ThatIsCutAnywhereIsNotTakenForAShorterOne) {
   for (std::size_t size = 0; size + 1 < kConsensus.size(); ++size) {
-    EXPECT_THROW(parse_tor_consensus(kConsensus.substr(0, size), "it"), Error) << size;
+    EXPECT_THROW(parse_unchecked_tor_consensus(kConsensus.substr(0, size), "it"), Error) << size;
   }
   const std::string half = kConsensus.substr(0, kConsensus.find("r ben"));
-  EXPECT_THAT([&] { parse_tor_consensus(half, "it"); }, ThrowsMessage<Error>(HasSubstr("cut short")));
-  EXPECT_THAT([&] { parse_tor_consensus(half + kConsensus, "it"); },
+  EXPECT_THAT([&] { parse_unchecked_tor_consensus(half, "it"); }, ThrowsMessage<Error>(HasSubstr("cut short")));
+  EXPECT_THAT([&] { parse_unchecked_tor_consensus(half + kConsensus, "it"); },
               ThrowsMessage<Error>(HasSubstr("second document")));
 }
 
 TEST(TorConsensus, IsNoVoteOrOtherFile) {
   for (const std::string& text : {changed("status consensus", "status vote"), changed("version 3", "version 2"),
                                   changed("valid-until", "valid-till"), std::string("<html>")}) {
-    EXPECT_THAT([&] { parse_tor_consensus(text, "its name"); }, ThrowsMessage<Error>(HasSubstr("its name")));
+    EXPECT_THAT([&] { parse_unchecked_tor_consensus(text, "its name"); }, ThrowsMessage<Error>(HasSubstr("its name")));
   }
 }
 
@@ -98,12 +92,12 @@ TEST(TorConsensus, NamesAndSkipsAMalformedRouterWithAllItsLines) {
                                  {"=1200", "=-1"},
                                  {" 443 0", ""},
                                  {"Exit Fast Running", "Exit,Fast"}}) {
-    const TorConsensus consensus = parse_tor_consensus(changed(from, to), "it");
+    const TorConsensus consensus = parse_unchecked_tor_consensus(changed(from, to), "it");
     EXPECT_THAT(consensus.skipped, ElementsAre(HasSubstr("it, line "))) << to;
     ASSERT_EQ(consensus.routers.size(), 1U);
     EXPECT_EQ(consensus.routers[0].nickname, "ben");
   }
-  const TorConsensus consensus = parse_tor_consensus(changed("r ben", "r b.n"), "it");
+  const TorConsensus consensus = parse_unchecked_tor_consensus(changed("r ben", "r b.n"), "it");
   EXPECT_EQ(consensus.routers.at(0).flags.size(), 4U);
 }
 

@@ -65,8 +65,8 @@ void fetch_into(KeptList& file, const FetchOptions& options, std::optional<Endin
 }
 
 void check_out_is_no_input(const FetchOptions& options) {
-  for (const auto& input :
-       {options.session.checkpoint, options.session.state, options.list.groups, options.list.consensus}) {
+  for (const auto& input : {options.session.checkpoint, options.session.state, options.list.groups,
+                            options.list.consensus, options.list.certificates()}) {
     std::error_code absent;
     if (!input.empty() && (input == options.out || std::filesystem::equivalent(input, options.out, absent))) {
       throw Error("--out would replace {}, which is an input", input.string());

@@ -264,7 +264,8 @@ void KeptList::follow(client::SessionOptions session, TorGate* gate) {
     }
   };
   const auto inputs = [&] {
-    return std::tuple(follower.changes(), stamp_of_file(options_.groups), stamp_of_file(options_.consensus));
+    return std::tuple(follower.changes(), stamp_of_file(options_.groups), stamp_of_file(options_.consensus),
+                      stamp_of_file(options_.certificates()));
   };
 
   std::optional<decltype(inputs())> listed;

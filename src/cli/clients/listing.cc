@@ -9,6 +9,7 @@
 #include "cli/clients/commands.h"
 #include "cli/clients/tor_gate.h"
 #include "files/csv_writer.h"
+#include "files/tor_signatures.h"
 #include "files/utc_time.h"
 #include "geo/zone_map.h"
 
@@ -120,6 +121,10 @@ void ListOptions::keep_vanguards_of(const std::filesystem::path& torrc) {
       vanguard_secret = from_hex<Digest>(secret);
     }
   }
+}
+
+std::filesystem::path ListOptions::certificates() const {
+  return consensus.empty() ? consensus : tor_certificates_of(consensus);
 }
 
 client::Selection ListOptions::selection() const {

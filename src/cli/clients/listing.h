@@ -28,6 +28,8 @@ struct ListOptions {
 
   void keep_vanguards_of(const std::filesystem::path& torrc);  // If an earlier run wrote it, with its secret.
 
+  std::filesystem::path certificates() const;  // For the consensus. Empty without one.
+
   client::Selection selection() const;  // Reads the groups. Throws Error, naming the option.
 
   // Reads the consensus afresh, and tells what the filters removed and what the rest stand on. Throws Error, and so

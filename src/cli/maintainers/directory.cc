@@ -20,10 +20,11 @@ using ListedRows = std::vector<std::vector<std::string>>;
 
 Draft draft_of(const DirectoryOptions& options, std::string_view network_name, const DraftBasis& basis, WallTime now) {
   if (!options.directory.empty()) {
-    return draft_from_csv(read_file(options.directory), options.directory.string(), basis);
+    return draft_from_csv(read_file(options.directory), options.directory.string(), basis, now);
   }
+  const TorUse use = options.out.empty() ? TorUse::kPrinting : TorUse::kActing;
   const TorConsensus source = options.onionoo.empty()
-                                  ? read_tor_consensus(options.consensus)
+                                  ? parse_tor_consensus(read_file(options.consensus), options.consensus, use)
                                   : parse_onionoo_details(read_text_file(options.onionoo), options.onionoo.string());
   std::vector<std::string> skipped;
   const std::vector<std::filesystem::path> paths(options.requests.begin(), options.requests.end());
@@ -125,6 +126,7 @@ void run_directory(const DirectoryOptions& options) {
   for (const std::string& cause : draft.skipped) tell("skipped {}", cause);
   for (const std::string& note : draft.notes) tell("{}", note);
   if (key && draft.misdated != basis.misdated) write_file_atomically(misdated_file, misdated_text(draft.misdated));
+  if (draft.refusal) throw Error("nothing was written, since {}", *draft.refusal);
   if (draft.relays.empty()) throw Error("the directory would list no relay, so nothing was written");
   Doubts doubts;
   for (const std::string& doubt : draft.doubts) doubts.add(doubt);
@@ -136,7 +138,8 @@ void run_directory(const DirectoryOptions& options) {
     const char* end_mark = options.format == "csv" ? "\n" : "";  // So that a node can tell a ban from a cut.
     return write_output(listed_rows_as(options.format, rows, kListedColumns.size() - 1, draft) + end_mark);
   }
-  const Edition edition{network->id, published_at, published_at + options.valid_epochs * network->genesis.epoch_length};
+  const WallTime valid_until = published_at + options.valid_epochs * network->genesis.epoch_length;
+  const Edition edition{network->id, published_at, std::min(valid_until, draft.valid_until.value_or(valid_until))};
   const std::string next = signed_directory_text(edition_rows(draft.relays), edition, *key, draft.source_time);
   if (!text.empty()) {
     write_file_atomically(options.out.string() + kPatchSuffix, text_of(make_patch(bytes_of(next), bytes_of(text))));

@@ -45,7 +45,8 @@ void add_directory(CLI::App& program) {
   const Command command(program, kMaintainers, "directory", "Make the directory that nodes follow, and sign it",
                         run_directory);
   DirectoryOptions& options = *command.options;
-  CLI::Option* consensus = command.option("--consensus", options.consensus, "FILE", "A Tor consensus that you trust");
+  CLI::Option* consensus =
+      command.option("--consensus", options.consensus, "FILE", "A Tor consensus, with cached-certs beside it");
   CLI::Option* onionoo =
       command.option("--onionoo", options.onionoo, "FILE", "Or an Onionoo details document")->excludes(consensus);
   CLI::Option* csv =
