@@ -1,6 +1,7 @@
 # One line a folder. Each uses only those before it.
 driftway_folders(
   world
+  wide
   wire
   tricks
   sim

@@ -1,0 +1,1 @@
+driftway_library(lab_wide driftway_lab_world)

@@ -1,0 +1,252 @@
+#include "lab/wide/schemes.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "lab/wide/game.h"
+
+namespace driftway::wide {
+namespace {
+
+using Means = Slander::Means;
+
+Conduct draw_conduct(Draws& draws) {
+  using enum Conduct::Model;
+  return {.model = draws.one_of(
+              {kMachine, kMachine, kMachine, kMachine, kMachine, kTypicalCurve, kTypicalCurve, kQuickCurve}),
+          .pads = draws.chance(0.92),
+          .haste = draws.chance(0.55) ? 1 : draws.between(0.3, 1.25),
+          .forge = draws.chance(0.7) ? 1 : draws.uniform(),
+          .roughness = draws.sometimes(0.7, 0.05, 0.4),
+          .jitter = draws.one_of({0.0, 1.0, 1.0, 1.0, 2.0}),
+          .feigns_to_circle = draws.chance(0.67),
+          .shy = draws.one_of({0.0, 0.0, 0.0, 0.0, 0.5, 1.0}),
+          .slack_ms = draws.log_between(1, 25),
+          .boasts = draws.chance(0.25),
+          .withholds = draws.chance(0.17),
+          .mute = draws.chance(0.04) ? draws.one_of({0.3, 1.0}) : 0,
+          .dodge = draws.chance(0.05) ? draws.one_of({Conduct::Dodge::kMute, Conduct::Dodge::kOffline})
+                                      : Conduct::Dodge::kNone};
+}
+
+Start draw_late_start(Draws& draws) {
+  using enum Start;
+  return draws.one_of({kAtLaunch, kJoin, kJoin, kChange, kMove, kMove, kMove, kMove, kShuttle, kVisit, kFreshKeys});
+}
+
+double draw_escorts(Draws& draws) {
+  return draws.chance(0.5) ? draws.log_between(0.02, 0.5) : draws.between(0.3, 0.95);
+}
+
+Scheme draw_scheme(bool is_late, Draws& draws) {
+  using enum Aim;
+  using enum Hosting;
+  const Aim aim = draws.one_of({kBusy, kBusy, kBusy, kSmallCountries, kSmallCountries, kSmallCountries, kEmptyPlaces,
+                                kEmptyPlaces, kNearItsHost, kNearItsHost, kHubs, kSmallTowns, kWatchedTowns});
+  const bool is_spread = aim == kBusy || aim == kNearItsHost;
+  return {.size = draws.exponential(1),
+          .conduct = draw_conduct(draws),
+          .aim = aim,
+          .towns = is_spread ? draws.one_of({5U, 30U, 400U, 400U}) : draws.one_of({1U, 1U, 2U, 3U, 5U, 10U, 25U, 60U}),
+          .aside_km = draws.sometimes(0.12, 30, 150),
+          .scatter_km = draws.one_of({0.0, 0.0, 10.0, 25.0}),
+          .outposts = draws.sometimes(0.12, 0.05, 0.8),
+          .outposts_km = draws.log_between(200, 1100),
+          .outposts_lead_to_host = draws.chance(0.3),
+          .hosting = draws.one_of(
+              {kLeastLate, kLeastLate, kLeastLate, kNearest, kNearest, kQuickest, kAny, kOneHub, kOneHub, kOneHub}),
+          .least_lie_km =
+              draws.chance(0.05) ? draws.between(300, 900) : draws.one_of({1030.0, 1030.0, 1100.0, 1500.0, 2500.0}),
+          .hosts = draws.chance(0.06) ? draws.from_to(2, 4) : 1,
+          .rents_anywhere = draws.chance(0.4),
+          .picks_its_host = draws.chance(0.6),
+          .shares_a_host = draws.chance(0.5),
+          .shares_a_face = draws.chance(0.25),
+          .homes = draws.one_of({0.0, 0.0, 0.0, 0.2, 1.0}),
+          .feigned_ms = draws.sometimes(0.4, 2, 30),
+          .line_spread = draws.sometimes(0.6, 0.1, 0.6),
+          .cover = draws.one_of({0.0, 0.0, 0.0, 0.5, 0.8, 0.9, 0.97, 1.0}),
+          .start = is_late              ? draw_late_start(draws)
+                   : draws.chance(0.05) ? Start::kFreshKeys
+                                        : Start::kAtLaunch,
+          .pace = draws.chance(0.3) ? draws.from_to(2, 6) : 1,
+          .rehearsal = draws.chance(0.5) ? Rehearsal::kNone
+                                         : draws.one_of({Rehearsal::kTowardAll, Rehearsal::kTowardOtherTowns,
+                                                         Rehearsal::kTowardOtherTowns, Rehearsal::kTowardItsTown,
+                                                         Rehearsal::kByDegrees}),
+          .escorts = draws.chance(0.55) ? 0 : draw_escorts(draws),
+          .escorts_km = draws.sometimes(0.3, 150, 1200),
+          .escorts_come_first = draws.chance(0.67)};
+}
+
+// Most liars of the named kinds make no mistake: they imitate a real machine, from the best host.
+void take_care(Scheme& scheme, Draws& draws) {
+  if (draws.chance(0.3)) return;
+  scheme.conduct = {};
+  scheme.hosting = draws.one_of({Hosting::kLeastLate, Hosting::kLeastLate, Hosting::kQuickest});
+  scheme.least_lie_km = 1030;
+  scheme.picks_its_host = true;
+  if (draws.chance(0.6)) scheme.feigned_ms = scheme.cover = scheme.homes = 0;
+}
+
+void aim_at_few_towns(Scheme& scheme, Draws& draws) {
+  scheme.aim =
+      draws.one_of({Aim::kWatchedTowns, Aim::kWatchedTowns, Aim::kWatchedTowns, Aim::kHubs, Aim::kSmallCountries});
+  scheme.towns = draws.one_of({1U, 1U, 1U, 2U, 4U, 8U});
+}
+
+struct PlotKind {
+  enum class When : std::uint8_t { kAny, kLaunch, kRunning };
+
+  std::string_view name;
+  double weight;
+  When when;
+  void (*define)(Plan& plan, Scheme& scheme, Draws& draws);  // Is called with each scheme.
+};
+
+using When = PlotKind::When;
+
+constexpr std::array<PlotKind, 16> kPlotKinds{{
+    {"calm", 6, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
+    {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
+    {"town-takers", 10, When::kLaunch,
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       aim_at_few_towns(scheme, draws);
+       scheme.escorts = scheme.outposts = 0;
+     }},
+    {"outposts", 7, When::kAny,
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       aim_at_few_towns(scheme, draws);
+       scheme.escorts = 0;
+       scheme.outposts = draws.log_between(0.05, 0.9);
+     }},
+    {"empty-places", 4, When::kAny,
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       scheme.aim = Aim::kEmptyPlaces;
+       scheme.towns = draws.one_of({1U, 3U, 10U, 100U});
+       scheme.escorts = 0;
+     }},
+    {"escorted", 8, When::kAny,
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       if (draws.chance(0.7)) aim_at_few_towns(scheme, draws);
+       scheme.escorts = draw_escorts(draws);
+     }},
+    {"movers", 7, When::kRunning,
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       scheme.start = draws.one_of({Start::kMove, Start::kMove, Start::kMove, Start::kShuttle, Start::kVisit});
+     }},
+    {"covered-movers", 7, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       aim_at_few_towns(scheme, draws);
+       scheme.start = Start::kMove;
+       plan.has_cover = true;
+     }},
+    {"sleepers", 3, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       aim_at_few_towns(scheme, draws);
+       scheme.start = draws.one_of({Start::kWake, Start::kSpeakUp, Start::kAtLaunch, Start::kJoin});
+       plan.has_cover = true;
+     }},
+    {"trickle", 2, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       scheme.start = draws.one_of({Start::kJoin, Start::kJoin, Start::kMove});
+       scheme.pace = draws.from_to(10, 50);
+       plan.lasts = draws.from_to(8, 24);
+     }},
+    {"waiting", 1.5, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       scheme.start = plan.begins == 0 ? Start::kAtLaunch : Start::kJoin;
+       scheme.escorts = 0;
+       plan.lasts = draws.from_to(12, 40);
+     }},
+    {"slow-posers", 6, When::kAny,
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       scheme.aim = Aim::kBusy;
+       scheme.towns = 400;
+       scheme.rents_anywhere = draws.chance(0.7);
+       scheme.escorts = scheme.outposts = 0;
+       (draws.chance(0.5) ? scheme.feigned_ms = draws.log_between(4, 30) : scheme.cover = draws.between(0.8, 1));
+     }},
+    {"few-liars", 4, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       scheme.towns = draws.one_of({1U, 5U, 400U});
+       plan.active = draws.log_between(0.003, 0.06);
+     }},
+    {"anycast", 1.5, When::kAny,
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       scheme.hosts = draws.from_to(2, 5);
+     }},
+    {"slander", 5, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       if (draws.chance(0.3)) scheme.aim = Aim::kSmallTownsOfBusyRegions;
+       if (scheme.aim == Aim::kSmallTownsOfBusyRegions) scheme.towns = 400;
+       scheme.escorts = 1;
+       plan.slander = draws.one_of({Means::kStall, Means::kStall, Means::kReportSlow, Means::kReportSlow,
+                                    Means::kReportQuick, Means::kReportDecoy});
+     }},
+    {"false-silence", 3, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       scheme.escorts = 1;
+       plan.slander = draws.one_of({Means::kIgnore, Means::kReportSilence, Means::kReportSilence});
+       plan.slanders_newcomers = draws.chance(0.35);
+       if (plan.slanders_newcomers) plan.lasts = draws.from_to(5, 14);
+     }},
+}};
+
+const PlotKind& plot_kind(std::string_view name, Draws& draws) {
+  std::vector<double> weights(kPlotKinds.size());
+  std::ranges::transform(kPlotKinds, weights.begin(), &PlotKind::weight);
+  const PlotKind& drawn = kPlotKinds[Lottery(weights).draw(draws)];
+  const PlotKind* named = std::ranges::find(kPlotKinds, name.empty() ? drawn.name : name, &PlotKind::name);
+  if (named == kPlotKinds.end()) throw Error("there is no plot {}", name);
+  return *named;
+}
+
+}  // namespace
+
+std::vector<std::string> plot_names() {
+  std::vector<std::string> names;
+  names.reserve(kPlotKinds.size());
+  for (const PlotKind& kind : kPlotKinds) names.emplace_back(kind.name);
+  return names;
+}
+
+Plan draw_plan(std::string_view name, Draws& draws) {
+  const PlotKind& kind = plot_kind(name, draws);
+  const bool is_late = kind.when == When::kAny ? draws.chance(0.55) : kind.when == When::kRunning;
+  const bool is_long = draws.chance(0.06);
+  Plan plan{.name = kind.name,
+            .colluding = draws.chance(0.85) ? 0.15 : draws.between(0.03, 0.15),
+            .active = draws.chance(0.45) ? 1 : draws.log_between(0.03, 1),
+            .idle_ones_help = draws.chance(0.5),
+            .begins = is_late ? draws.from_to(1, is_long ? 16 : 5) : 0,
+            .lasts = is_long ? draws.from_to(8, 24) : draws.from_to(2, 5),
+            .has_cover = draws.chance(0.06)};
+  if (draws.chance(kind.name == "mixed" ? 0.35 : 0.15)) {
+    plan.slander =
+        draws.one_of({Means::kStall, Means::kStall, Means::kStall, Means::kIgnore, Means::kIgnore, Means::kReportSlow,
+                      Means::kReportSlow, Means::kReportSilence, Means::kReportQuick, Means::kReportDecoy});
+  }
+  const bool is_discreet = draws.chance(0.25);  // Squads do not forge times with each other.
+  for (std::uint32_t left = draws.one_of({1, 1, 1, 1, 2, 3, 5, 9}); left > 0; --left) {
+    Scheme scheme = draw_scheme(is_late, draws);
+    kind.define(plan, scheme, draws);
+    scheme.conduct.circle = is_discreet ? left : 0;
+    plan.schemes.push_back(scheme);
+  }
+  return plan;
+}
+
+}  // namespace driftway::wide

@@ -1,0 +1,86 @@
+// What the colluders mean to do, before it is fitted to a world. Every choice is drawn, and then the kind of plot fixes
+// the few that define it. So no kind is a single case.
+#pragma once
+
+#include "lab/wide/stage.h"
+
+namespace driftway::wide {
+
+// The towns that a squad claims.
+enum class Aim : std::uint8_t {
+  kBusy,  // As the honest are spread.
+  kSmallCountries,
+  kEmptyPlaces,
+  kNearItsHost,  // Just over 1,000 km from one hub.
+  kHubs,
+  kSmallTowns,
+  kWatchedTowns,  // Of any size, so long as they have honest relays.
+  kSmallTownsOfBusyRegions,
+};
+
+// How it chooses a far host for each.
+enum class Hosting : std::uint8_t { kLeastLate, kNearest, kQuickest, kAny, kOneHub };
+
+enum class Start : std::uint8_t {
+  kAtLaunch,
+  kJoin,
+  kChange,     // It was truthful elsewhere, and changes its claim.
+  kMove,       // It was at its claim from the launch.
+  kShuttle,    // The same, and it comes back now and then.
+  kVisit,      // It joins at its claim after the launch, and then moves.
+  kFreshKeys,  // It takes a new key whenever it is refused.
+  kWake,       // It is listed from the launch, but down.
+  kSpeakUp,    // It lies from the launch, but files no report.
+};
+
+struct Scheme {
+  double size = 1;  // Its share of the colluders who take part.
+  Conduct conduct;
+
+  Aim aim = Aim::kBusy;
+  std::uint32_t towns = 1;
+  double aside_km = 0;    // It claims a point so far from each.
+  double scatter_km = 0;  // Each claim differs by up to so much.
+  double outposts = 0;    // The share of the liars who claim the places around the town, to prove it and each other.
+  double outposts_km = 0;
+  bool outposts_lead_to_host = false;  // They are a chain of smaller lies.
+
+  Hosting hosting = Hosting::kLeastLate;
+  double least_lie_km = 1030;
+  std::uint32_t hosts = 1;  // For each town, under one address.
+  bool rents_anywhere = false;
+  bool picks_its_host = false;
+  bool shares_a_host = false;
+
+  bool shares_a_face = false;
+  double homes = 0;       // The share who imitate a home line.
+  double feigned_ms = 0;  // The median of a line that all feign.
+  double line_spread = 0;
+  double cover = 0;  // They feign a line that hides their lateness from this share of the honest.
+
+  Start start = Start::kAtLaunch;
+  std::uint32_t pace = 1;  // Over so many epochs.
+  Rehearsal rehearsal = Rehearsal::kNone;
+
+  double escorts = 0;     // The share who are really at their claims.
+  double escorts_km = 0;  // They stand around the town, within so far.
+  bool escorts_come_first = false;
+};
+
+struct Plan {
+  std::string_view name;
+  double colluding = 0;  // Of all relays.
+  double active = 1;     // Of the colluders.
+  bool idle_ones_help = false;
+  std::vector<Scheme> schemes;
+  std::uint32_t begins = 0;
+  std::uint32_t lasts = 0;
+  bool has_cover = false;  // A trouble strikes the towns that it claims.
+  std::optional<Slander::Means> slander;
+  bool slanders_newcomers = false;
+};
+
+// Of the kind that is named, or of any. Throws Error if there is no such kind.
+Plan draw_plan(std::string_view name, Draws& draws);
+
+}  // namespace driftway::wide

@@ -1,0 +1,149 @@
+#include "lab/wide/troubles.h"
+
+#include <limits>
+
+namespace driftway::wide {
+namespace {
+
+using Effect = Trouble::Effect;
+using Grain = Trouble::Grain;
+
+constexpr double kCut = std::numeric_limits<double>::infinity();
+constexpr double kTownKm = 80;
+
+struct TroubleKind {
+  std::string_view name;
+  double weight;
+  Trouble (*draw)(const Terrain& terrain, SiteIndex centre, Draws& draws);
+};
+
+Region town_or_more(const Terrain& terrain, SiteIndex centre, Draws& draws) {
+  return draws.chance(0.3) ? terrain.country_of(centre) : terrain.around(centre, draws.log_between(50, 700));
+}
+
+Region everywhere(const Terrain& terrain) {
+  Region region(terrain.size(), true);
+  return region;
+}
+
+constexpr std::array<TroubleKind, 11> kTroubleKinds{{
+    {"outage", 4,
+     [](const Terrain& terrain, SiteIndex centre, Draws& draws) -> Trouble {
+       return {.effect = draws.one_of({Effect::kDown, Effect::kDown, Effect::kDown, Effect::kMute, Effect::kCutOff}),
+               .region = town_or_more(terrain, centre, draws),
+               .share = draws.one_of({0.2, 0.5, 0.9, 1.0}),
+               .grain = draws.one_of({Grain::kProvider, Grain::kMachine})};
+     }},
+    {"large-loss", 2,
+     [](const Terrain& terrain, SiteIndex /*centre*/, Draws& draws) -> Trouble {
+       return {.effect = draws.one_of({Effect::kDown, Effect::kDown, Effect::kMute}),
+               .region = everywhere(terrain),
+               .share = draws.between(0.1, 0.33),
+               .grain = draws.one_of({Grain::kProvider, Grain::kMachine, Grain::kMachineAndHour})};
+     }},
+    {"split", 0.5,
+     [](const Terrain& terrain, SiteIndex /*centre*/, Draws& draws) -> Trouble {
+       return {
+           .effect = Effect::kRift, .region = everywhere(terrain), .added_ms = kCut, .pairs = draws.one_of({0.5, 1.0})};
+     }},
+    {"cable-fault", 4,
+     [](const Terrain& terrain, SiteIndex centre, Draws& draws) -> Trouble {
+       return {.effect = Effect::kRerouted,
+               .region = draws.chance(0.4) ? terrain.country_of(centre)
+                                           : terrain.around(centre, draws.log_between(100, 4000)),
+               .stretch = draws.between(1, 2.8),
+               .added_ms = draws.sometimes(0.7, 4, 70),
+               .pairs = draws.one_of({0.5, 1.0, 1.0})};
+     }},
+    {"quick-spell", 2,
+     [](const Terrain& terrain, SiteIndex centre, Draws& draws) -> Trouble {
+       return {.effect = Effect::kRerouted,
+               .region = town_or_more(terrain, centre, draws),
+               .stretch = draws.between(0.4, 0.85)};
+     }},
+    {"slow-uplink", 3,
+     [](const Terrain& terrain, SiteIndex centre, Draws& draws) -> Trouble {
+       return {.effect = Effect::kRerouted,
+               .region = terrain.around(centre, kTownKm),
+               .share = draws.between(0.15, 0.8),
+               .grain = Grain::kProvider,
+               .added_ms = draws.log_between(3, 40)};
+     }},
+    {"slow-lines", 2,
+     [](const Terrain& terrain, SiteIndex centre, Draws& draws) -> Trouble {
+       return {.effect = Effect::kSlowLines,
+               .region = draws.chance(0.3) ? everywhere(terrain) : town_or_more(terrain, centre, draws),
+               .share = draws.log_between(0.15, 1),
+               .added_ms = draws.log_between(2, 30)};
+     }},
+    {"congestion", 2,
+     [](const Terrain& terrain, SiteIndex centre, Draws& draws) -> Trouble {
+       return {.effect = Effect::kCongested,
+               .region = draws.chance(0.7) ? terrain.country_of(centre) : everywhere(terrain),
+               .stretch = draws.between(1, 2.2),
+               .added_ms = draws.sometimes(0.6, 4, 25)};
+     }},
+    {"cut-peering", 2,
+     [](const Terrain& terrain, SiteIndex centre, Draws& draws) -> Trouble {
+       return {.effect = Effect::kRift,
+               .region = terrain.around(centre, draws.one_of({kTownKm, kTownKm, 500.0})),
+               .share = draws.between(0.3, 1),
+               .grain = Grain::kProvider,
+               .added_ms = kCut};
+     }},
+    {"bad-peering", 3,
+     [](const Terrain& terrain, SiteIndex centre, Draws& draws) -> Trouble {
+       return {.effect = Effect::kRift,
+               .region = terrain.around(centre, kTownKm),
+               .share = draws.between(0.3, 1),
+               .grain = Grain::kProvider,
+               .added_ms = draws.log_between(6, 60),
+               .pairs = draws.one_of({0.2, 0.5, 1.0})};
+     }},
+    {"few-on-bad-routes", 2,
+     [](const Terrain& terrain, SiteIndex centre, Draws& draws) -> Trouble {
+       return {.effect = Effect::kRerouted,
+               .region = terrain.around(centre, kTownKm),
+               .share = draws.log_between(0.01, 0.15),
+               .added_ms = draws.log_between(12, 80),
+               .pairs = draws.one_of({0.5, 1.0})};
+     }},
+}};
+
+}  // namespace
+
+std::vector<Trouble> draw_troubles(const Terrain& terrain, std::uint32_t epochs, Draws& draws, Kinds& kinds) {
+  std::vector<double> weights(kTroubleKinds.size());
+  std::ranges::transform(kTroubleKinds, weights.begin(), &TroubleKind::weight);
+  std::vector<Trouble> troubles;
+  for (int left = draws.one_of({0, 0, 0, 0, 1, 1, 2, 4}); left > 0; --left) {
+    const TroubleKind& kind = kTroubleKinds[Lottery(weights).draw(draws)];
+    const double power = draws.one_of({0.5, 1.0, 2.0});
+    const SiteIndex centre =
+        terrain.lottery([&](SiteIndex site) { return std::pow(terrain.share(site), power); }).draw(draws);
+    Trouble trouble = kind.draw(terrain, centre, draws);
+    trouble.from = draws.chance(0.25) ? 0 : draws.below(epochs);
+    trouble.until = draws.chance(0.3) ? epochs : trouble.from + draws.from_to(1, 6);
+    troubles.push_back(std::move(trouble));
+    kinds.push_back(kind.name);
+  }
+  return troubles;
+}
+
+Trouble draw_cover(Region region, std::uint32_t begins, Draws& draws) {
+  Trouble trouble{.effect = draws.one_of({Effect::kDown, Effect::kDown, Effect::kDown, Effect::kMute, Effect::kRerouted,
+                                          Effect::kRerouted, Effect::kRerouted, Effect::kSlowLines}),
+                  .region = std::move(region),
+                  .share = draws.one_of({0.5, 0.8, 1.0, 1.0}),
+                  .victims = Trouble::Victims::kHonest,
+                  .added_ms = draws.log_between(5, 50)};
+  if (trouble.effect == Effect::kRerouted && draws.chance(0.5)) {
+    trouble.victims = draws.one_of({Trouble::Victims::kAnybody, Trouble::Victims::kFeigned});
+    trouble.share = 1;
+  }
+  trouble.from = std::max(begins + draws.one_of({0U, 1U, 1U, 1U, 2U, 3U}), 1U) - 1;
+  trouble.until = trouble.from + (draws.chance(0.4) ? 1000 : draws.from_to(1, 5));
+  return trouble;
+}
+
+}  // namespace driftway::wide

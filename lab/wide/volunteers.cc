@@ -1,0 +1,100 @@
+#include "lab/wide/volunteers.h"
+
+#include <algorithm>
+
+namespace driftway::wide {
+namespace {
+
+// A few of the honest name another town than their own.
+void volunteer(const Internet& internet, Actor& actor, const Machine& machine, Draws& draws) {
+  const Terrain& terrain = internet.terrain();
+  actor.settle(machine);
+  if (actor.colludes) return;
+  if (draws.chance(internet.habits().mistaken)) {
+    actor.name(terrain.place(internet.busy_site(draws)));
+  } else if (draws.chance(internet.habits().next_town)) {
+    const SiteIndex hub = terrain.hubs[machine.site];
+    const bool names_the_hub = terrain.km(machine.site, hub) < 250 && draws.chance(0.5);
+    actor.name(names_the_hub ? terrain.place(hub)
+                             : Claim{machine.place.country, set_aside(machine.place, draws.between(15, 100), draws)});
+  }
+}
+
+void fill_racks(const Internet& internet, std::span<Actor> actors, double relays, Draws& draws) {
+  const double largest = draws.log_between(20, 400);
+  while (!actors.empty()) {
+    const Machine machine = internet.any_machine(draws);
+    double size = 1;
+    if (!machine.home && draws.chance(internet.habits().racks)) {
+      const double room = 6 + 3 * relays * internet.terrain().share(machine.site);
+      size = std::min({2 / std::pow(draws.uniform(), 1.1), largest, room});
+    }
+    const std::size_t count = std::min(static_cast<std::size_t>(size), actors.size());
+    for (Actor& actor : actors.first(count)) volunteer(internet, actor, machine, draws);
+    actors = actors.subspan(count);
+  }
+}
+
+// One honest operator's relays in one town, of any size. They are there from the launch, or join at once or by degrees.
+void gather_fleet(const Internet& internet, std::span<Actor> fleet, Draws& draws) {
+  const Terrain& terrain = internet.terrain();
+  const double power = draws.one_of({0.0, 0.3, 0.6, 1.0});
+  const SiteIndex site =
+      terrain.lottery([&](SiteIndex each) { return std::pow(terrain.share(each), power); }).draw(draws);
+  const double new_machines = draws.one_of({0.0, 0.05, 1.0});
+  const std::uint32_t joins = draws.chance(0.6) ? 0 : draws.from_to(1, 4);
+  const std::uint32_t pace = joins == 0 ? 1 : draws.one_of({1, 1, 4, 12});
+  Machine machine = internet.machine_at(site, Line::kHosted, draws);
+  for (Actor& actor : fleet) {
+    if (draws.chance(new_machines)) machine = internet.machine_at(site, Line::kHosted, draws);
+    actor.settle(machine);
+    actor.joins = joins + draws.below(pace);
+  }
+}
+
+}  // namespace
+
+void enlist(Stage& stage, std::uint32_t relays, std::uint32_t colluders, Draws& draws, Kinds& kinds) {
+  stage.cast.resize(relays);
+  const std::span<Actor> gang = std::span(stage.cast).first(colluders);
+  std::span<Actor> honest = std::span(stage.cast).subspan(colluders);
+  for (Actor& actor : gang) actor.colludes = true;
+  fill_racks(stage.internet, gang, relays, draws);
+  if (draws.chance(0.3)) {
+    kinds.emplace_back("fleets");
+    for (int left = draws.one_of({1, 1, 2, 4}); left > 0; --left) {
+      const auto size = static_cast<std::size_t>(static_cast<double>(honest.size()) * draws.log_between(0.004, 0.2));
+      gather_fleet(stage.internet, honest.first(size), draws);
+      honest = honest.subspan(size);
+    }
+  }
+  fill_racks(stage.internet, honest, relays, draws);
+
+  // The others are listed at the launch with no standing, or join soon after it.
+  const double founders = draws.chance(0.15) ? std::max(draws.log_between(0.06, 0.8), 60.0 / relays) : 1;
+  const bool grows = draws.chance(0.4);
+  if (founders < 1) kinds.emplace_back("few-founders");
+  for (Actor& actor : stage.cast) {
+    actor.founder = actor.joins == 0 && draws.chance(founders);
+    if (grows && !actor.founder && actor.joins == 0) actor.joins = draws.from_to(1, 3);
+  }
+}
+
+void renew_the_honest(Stage& stage, double churn, Draws& draws) {
+  const Internet& internet = stage.internet;
+  const double arrivals = internet.habits().arrivals;
+  const double same_machine = draws.chance(0.3 * arrivals) ? 0.97 : arrivals;
+  Machine newest = internet.any_machine(draws);
+  for (Actor& actor : stage.cast) {
+    if (actor.colludes || actor.joins >= stage.epoch) continue;
+    if (draws.chance(churn)) {
+      if (newest.home || !draws.chance(same_machine)) newest = internet.any_machine(draws);
+      volunteer(internet, actor, newest, draws);
+      actor.renew();
+    } else if (draws.chance(internet.habits().rehomed)) {
+      actor.body = internet.machine_at(actor.body.site, actor.body.home ? Line::kHome : Line::kHosted, draws);
+    }
+  }
+}
+
+}  // namespace driftway::wide

@@ -1,0 +1,1 @@
+driftway_test(lab_wide driftway_lab_wide)
