@@ -20,7 +20,9 @@ std::uint32_t draw_size(Draws& draws) {
 
 Stage draw_stage(const Case& which, const Plan& plan, Draws& draws, Kinds& kinds) {
   const std::uint32_t relays = which.relays.value_or(draw_size(draws));
-  Stage stage{.key = draws.next(), .internet = Internet(which.mesh.get(), draws, kinds)};
+  const bool is_plain = draws.chance(0.12);
+  if (is_plain) kinds.emplace_back("plain");
+  Stage stage{.key = draws.next(), .internet = Internet(which.mesh.get(), is_plain, draws, kinds)};
   enlist(stage, relays, static_cast<std::uint32_t>(relays * plan.colluding), draws, kinds);
   return stage;
 }
@@ -86,6 +88,8 @@ void Game::State::pass_the_hour(std::uint32_t relay) {
   actor.reports = actor.up && luck.uniform(2) >= habits.unfiled &&
                   !internet.suffers(actor.body, Trouble::Effect::kMute) && !plot.keeps_quiet(stage, relay) &&
                   !(actor.lies && luck.uniform(3) < stage.squads[actor.squad].mute);
+
+  actor.skips = luck.uniform(4) < habits.hurried ? 0.45 * Luck(luck.key(), 0).uniform(0) : 0;
 
   if (!stage.slander || actor.colludes) return;
   const Slander& slander = *stage.slander;
@@ -163,19 +167,27 @@ Measurements Game::measure(const Schedule& schedule) const {
   struct Presence {
     bool answers;
     bool reports;
+    bool omits;
+    double skips;
   };
   std::vector<Presence> rows;
   for (std::uint32_t row = 0; row < state.roster.size(); ++row) {
     const Actor& actor = state.stage.cast[state.roster[row]];
     const Conduct::Dodge dodge = state.dodge_of(schedule, row);
-    rows.push_back({actor.up && dodge != Conduct::Dodge::kOffline, actor.reports && dodge == Conduct::Dodge::kNone});
+    rows.push_back({actor.up && dodge != Conduct::Dodge::kOffline, actor.reports && dodge == Conduct::Dodge::kNone,
+                    state.stage.squads[actor.squad].omits, actor.skips});
   }
   Measurements measurements(schedule.partners.size());
   for_each_pair(schedule, [&](std::uint32_t a, std::uint32_t b, std::uint32_t there, std::uint32_t back) {
     const bool meet = rows[a].answers && rows[b].answers;
     const Timing timing = meet ? time_pair(state.stage, state.roster[a], state.roster[b]) : Timing{};
-    if (rows[a].reports) measurements[there] = reported(timing.by_first_ms);
-    if (rows[b].reports) measurements[back] = reported(timing.by_second_ms);
+    const auto file = [&](const Presence& asker, std::uint32_t entry, double ms) {
+      if (!asker.reports || (asker.omits && ms == kSilence)) return;
+      if (asker.skips > 0 && Luck(state.stage.key + state.stage.epoch, entry).uniform(0) < asker.skips) return;
+      measurements[entry] = reported(ms);
+    };
+    file(rows[a], there, timing.by_first_ms);
+    file(rows[b], back, timing.by_second_ms);
   });
   return measurements;
 }

@@ -51,7 +51,7 @@ class Game {
   // order. Liars take new keys when they were refused, or at random if the last verdict is left empty.
   std::span<const Truth> advance(const std::vector<bool>& verified = {});
 
-  // This epoch's reports, for a schedule of the roster. A relay that files none has asked nobody.
+  // This epoch's reports, for a schedule of the roster. A relay that files none has asked nobody, and some skip a few.
   Measurements measure(const Schedule& schedule) const;
 
   // The least that an honest relay could measure to a colluder, at both ends of each such pair. Others are not asked.

@@ -26,13 +26,14 @@ enum Topic : std::uint8_t {
   kHole
 };
 
-Habits draw_habits(Draws& draws, Kinds& kinds) {
-  if (draws.chance(0.1)) {
+Habits draw_habits(bool is_plain, Draws& draws, Kinds& kinds) {
+  if (is_plain || draws.chance(0.1)) {
     kinds.emplace_back("quiet-internet");
     return {.homes = draws.sometimes(0.4, 0.05, 0.3),
             .hosted_ms = draws.log_between(0.01, 0.3),
-            .route_spread = draws.sometimes(0.4, 0.1, 0.4),
-            .machine_spread = draws.sometimes(0.5, 0.1, 0.4),
+            .first_hall = draws.log_between(0.02, 0.5),
+            .route_spread = draws.sometimes(0.3, 0.1, 0.4),
+            .machine_spread = draws.sometimes(0.5, 0.15, 0.55),
             .jitter_ms = draws.sometimes(0.5, 0.03, 0.5),
             .loss = draws.sometimes(0.5, 0.002, 0.02),
             .unfiled = draws.sometimes(0.5, 0.003, 0.02)};
@@ -68,6 +69,7 @@ Habits draw_habits(Draws& draws, Kinds& kinds) {
           .skew = draws.sometimes(0.4, 0.005, 0.08),
           .one_way = draws.sometimes(0.5, 0.003, 0.08),
           .loss = draws.sometimes(0.9, 0.002, 0.05),
+          .hurried = draws.sometimes(0.3, 0.005, 1),
           .loses_both_ways = draws.chance(0.5),
           .firewalled = draws.sometimes(0.7, 0.004, 0.07),
           .most_filtered = draws.log_between(0.15, 0.85),
@@ -86,10 +88,10 @@ Habits draw_habits(Draws& draws, Kinds& kinds) {
 
 }  // namespace
 
-Internet::Internet(const Routes* mesh, Draws& draws, Kinds& kinds)
+Internet::Internet(const Routes* mesh, bool is_plain, Draws& draws, Kinds& kinds)
     : key_(draws.next()),
-      terrain_(draw_terrain(mesh, draws, kinds)),
-      habits_(draw_habits(draws, kinds)),
+      terrain_(draw_terrain(mesh, is_plain, draws, kinds)),
+      habits_(draw_habits(is_plain, draws, kinds)),
       hosted_sites_(terrain_.lottery([&](SiteIndex site) { return terrain_.share(site); })),
       home_sites_(terrain_.lottery(
           [&, power = draws.between(0.3, 1)](SiteIndex site) { return std::pow(terrain_.share(site), power); })) {}

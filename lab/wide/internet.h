@@ -50,6 +50,7 @@ struct Habits {
   double skew = 0;     // By how much two ends differ for good.
   double one_way = 0;  // Pairs in which one end finds a rough hour.
   double loss = 0;
+  double hurried = 0;  // Relays that run out of time, and leave some partners unasked.
   bool loses_both_ways = false;
   double firewalled = 0;
   double most_filtered = 0;  // Of a firewalled machine's partners.
@@ -98,7 +99,7 @@ enum class Owner : std::uint8_t { kHonest, kColluder, kNobody };  // Nobody owns
 
 class Internet {
  public:
-  Internet(const Routes* mesh, Draws& draws, Kinds& kinds);
+  Internet(const Routes* mesh, bool is_plain, Draws& draws, Kinds& kinds);  // A plain one has hardly any noise.
 
   const Terrain& terrain() const { return terrain_; }
   const Habits& habits() const { return habits_; }

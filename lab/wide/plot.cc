@@ -140,10 +140,15 @@ void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t be
     if (lies && site == town && scheme.aside_km > 0) part.claim.position = target.aside;
     part.claim.position = nudged(part.claim, scheme.scatter_km / 111, draws);
     if (!lies && (scheme.escorts_come_first || moves(scheme.start))) part.start = Start::kAtLaunch;
+    if (lies && draws.chance(scheme.sponsors)) part.start = Start::kAtLaunch;
 
     Actor& actor = stage.cast[parts_.size()];
     actor.squad = static_cast<std::uint32_t>(stage.squads.size());
     actor.begins = part.start == Start::kAtLaunch ? 0 : begins + draws.below(begins == 0 ? 1 : scheme.pace);
+    if (lies && part.start == Start::kWalk) {
+      const SiteIndex host = target.hosts.front().site;
+      actor.begins = begins + static_cast<std::uint32_t>(scheme.pace * terrain.km(host, site) / terrain.km(host, town));
+    }
     if (lies) {
       actor.hosts = target.hosts;
       for (Machine& host : actor.hosts) {
@@ -168,7 +173,8 @@ void Plot::give_part(Actor& actor, const Part& part, Draws& draws) {
   }
   actor.settle(part.face);
   actor.name(part.claim);
-  if (part.start == Start::kJoin || part.start == Start::kFreshKeys) actor.joins = std::max(actor.joins, actor.begins);
+  if (part.start == Start::kJoin || part.start == Start::kFreshKeys || part.start == Start::kWalk)
+    actor.joins = std::max(actor.joins, actor.begins);
   if (part.start == Start::kVisit) actor.joins = std::max(actor.joins, 1U);
   actor.founder = actor.founder && actor.joins == 0;
 }

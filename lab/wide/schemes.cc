@@ -24,6 +24,7 @@ Conduct draw_conduct(Draws& draws) {
           .slack_ms = draws.log_between(1, 25),
           .boasts = draws.chance(0.25),
           .withholds = draws.chance(0.17),
+          .omits = draws.chance(0.3),
           .mute = draws.chance(0.04) ? draws.one_of({0.3, 1.0}) : 0,
           .dodge = draws.chance(0.05) ? draws.one_of({Conduct::Dodge::kMute, Conduct::Dodge::kOffline})
                                       : Conduct::Dodge::kNone};
@@ -79,10 +80,17 @@ Scheme draw_scheme(bool is_late, Draws& draws) {
           .escorts_come_first = draws.chance(0.67)};
 }
 
-// Most liars of the named kinds make no mistake: they imitate a real machine, from the best host.
+// Most liars of the named kinds imitate a real machine, from the best host, and use a trick or two at most.
 void take_care(Scheme& scheme, Draws& draws) {
   if (draws.chance(0.3)) return;
-  scheme.conduct = {};
+  scheme.conduct = {.haste = draws.chance(0.25) ? draws.between(0.4, 1) : 1,
+                    .forge = draws.chance(0.3) ? draws.between(0.2, 0.9) : 1,
+                    .jitter = draws.one_of({0.0, 1.0, 1.0, 1.0}),
+                    .shy = draws.chance(0.12) ? 1.0 : 0.0,
+                    .slack_ms = scheme.conduct.slack_ms,
+                    .boasts = draws.chance(0.15),
+                    .withholds = draws.chance(0.1),
+                    .omits = scheme.conduct.omits};
   scheme.hosting = draws.one_of({Hosting::kLeastLate, Hosting::kLeastLate, Hosting::kQuickest});
   scheme.least_lie_km = 1030;
   scheme.picks_its_host = true;
@@ -90,8 +98,8 @@ void take_care(Scheme& scheme, Draws& draws) {
 }
 
 void aim_at_few_towns(Scheme& scheme, Draws& draws) {
-  scheme.aim =
-      draws.one_of({Aim::kWatchedTowns, Aim::kWatchedTowns, Aim::kWatchedTowns, Aim::kHubs, Aim::kSmallCountries});
+  scheme.aim = draws.one_of({Aim::kWatchedTowns, Aim::kWatchedTowns, Aim::kWatchedTowns, Aim::kHubs,
+                             Aim::kSmallCountries, Aim::kRemoteTowns, Aim::kRemoteTowns});
   scheme.towns = draws.one_of({1U, 1U, 1U, 2U, 4U, 8U});
 }
 
@@ -106,7 +114,7 @@ struct PlotKind {
 
 using When = PlotKind::When;
 
-constexpr std::array<PlotKind, 16> kPlotKinds{{
+constexpr std::array<PlotKind, 18> kPlotKinds{{
     {"calm", 6, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
@@ -133,7 +141,28 @@ constexpr std::array<PlotKind, 16> kPlotKinds{{
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
        take_care(scheme, draws);
        if (draws.chance(0.7)) aim_at_few_towns(scheme, draws);
-       scheme.escorts = draw_escorts(draws);
+       scheme.escorts = draws.chance(0.25) ? draws.log_between(0.004, 0.04) : draw_escorts(draws);
+       if (draws.chance(0.2)) scheme.escorts_km = draws.between(300, 900);
+     }},
+    {"sponsored", 4, When::kRunning,
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       if (draws.chance(0.6)) aim_at_few_towns(scheme, draws);
+       scheme.start = draws.one_of({Start::kJoin, Start::kJoin, Start::kChange, Start::kFreshKeys});
+       scheme.escorts = 0;
+       scheme.sponsors = draws.log_between(0.005, 0.3);
+     }},
+    {"walk", 2, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       aim_at_few_towns(scheme, draws);
+       scheme.start = Start::kWalk;
+       scheme.pace = draws.from_to(8, 20);
+       scheme.escorts = 0;
+       scheme.outposts = draws.between(0.2, 0.7);
+       scheme.outposts_lead_to_host = true;
+       plan.begins = 1;
+       plan.lasts = std::max(plan.lasts, scheme.pace + 3);
      }},
     {"movers", 7, When::kRunning,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
@@ -226,7 +255,7 @@ std::vector<std::string> plot_names() {
 Plan draw_plan(std::string_view name, Draws& draws) {
   const PlotKind& kind = plot_kind(name, draws);
   const bool is_late = kind.when == When::kAny ? draws.chance(0.55) : kind.when == When::kRunning;
-  const bool is_long = draws.chance(0.06);
+  const bool is_long = draws.chance(0.08);
   Plan plan{.name = kind.name,
             .colluding = draws.chance(0.85) ? 0.15 : draws.between(0.03, 0.15),
             .active = draws.chance(0.45) ? 1 : draws.log_between(0.03, 1),

@@ -15,6 +15,7 @@ enum class Aim : std::uint8_t {
   kHubs,
   kSmallTowns,
   kWatchedTowns,  // Of any size, so long as they have honest relays.
+  kRemoteTowns,   // Watched, but by few from outside.
   kSmallTownsOfBusyRegions,
 };
 
@@ -29,6 +30,7 @@ enum class Start : std::uint8_t {
   kShuttle,    // The same, and it comes back now and then.
   kVisit,      // It joins at its claim after the launch, and then moves.
   kFreshKeys,  // It takes a new key whenever it is refused.
+  kWalk,       // It joins the later, the farther its claim is from its host.
   kWake,       // It is listed from the launch, but down.
   kSpeakUp,    // It lies from the launch, but files no report.
 };
@@ -61,6 +63,7 @@ struct Scheme {
   Start start = Start::kAtLaunch;
   std::uint32_t pace = 1;  // Over so many epochs.
   Rehearsal rehearsal = Rehearsal::kNone;
+  double sponsors = 0;  // The share of the liars who lie from the launch, to vouch for the rest.
 
   double escorts = 0;     // The share who are really at their claims.
   double escorts_km = 0;  // They stand around the town, within so far.

@@ -42,6 +42,8 @@ std::vector<SiteIndex> Scout::towns_for(const Scheme& scheme, SiteIndex hub, Dra
         return in_town_[site] > 1 && in_town_[site] < 40 ? 1 : 0;
       case Aim::kWatchedTowns:
         return in_town_[site] > 1 ? at_site_[site] / std::pow(in_town_[site], 0.4) : 0;
+      case Aim::kRemoteTowns:
+        return at_site_[site] / (in_town_[site] + 1) / (in_region_[site] - in_town_[site] + 5);
       case Aim::kSmallTownsOfBusyRegions:
         break;
     }

@@ -24,6 +24,7 @@ struct Conduct {
   double slack_ms = 0;           // How late is still in time.
   bool boasts = false;           // It reports the time that suits its claim, whatever its partner saw.
   bool withholds = false;        // It reports no answer from those whom it could not answer in time.
+  bool omits = false;            // It reports a partner that it finds silent as not asked.
   double mute = 0;               // The chance that it files no report.
   Dodge dodge = Dodge::kNone;
   std::uint32_t circle = 0;  // Colluders forge times only within one.
@@ -61,6 +62,7 @@ struct Actor {
   // In this epoch.
   bool up = true;
   bool reports = true;
+  double skips = 0;  // The share of its partners that it does not ask.
   bool is_victim = false;
   bool lies = false;
   std::uint32_t down_until = 0;

@@ -98,18 +98,19 @@ void add_vacant_towns(std::vector<Outlet>& outlets, Draws& draws) {
 void keep_few_towns(Terrain& terrain, Draws& draws) {
   const double evenness = draws.one_of({0.0, 0.0, 0.4, 0.8});
   const double spread = draws.sometimes(0.6, 0.2, 1.2);
-  const double bias = draws.between(0.5, 1);
+  const double bias = draws.between(0.25, 1);
   const Lottery lottery = terrain.lottery([&](SiteIndex site) { return std::pow(terrain.share(site), bias); });
   std::vector<double> relays(terrain.size());
   for (auto left = std::lround(draws.log_between(6, 70)); left > 0; --left) {
     const SiteIndex site = lottery.draw(draws);
-    relays[site] = draws.lognormal(std::pow(terrain.share(site) + 1, evenness), spread);
+    const double size = draws.chance(0.15) ? draws.log_between(0.02, 1) : 1;
+    relays[site] = size * draws.lognormal(std::pow(terrain.share(site) + 1, evenness), spread);
   }
   for (SiteIndex site = 0; site < terrain.size(); ++site) terrain.routes.sites[site].relays = relays[site];
 }
 
 // Moves the relays away from Tor's spread: flatter or steeper, with favoured countries and empty ones.
-void reweigh(Terrain& terrain, Draws& draws, Kinds& kinds) {
+void reweigh(Terrain& terrain, bool is_plain, Draws& draws, Kinds& kinds) {
   const double power = draws.chance(0.6) ? draws.between(0.9, 1.1) : draws.between(0.55, 0.9);
   const double least = draws.log_between(0.02, 3);
   const double site_spread = draws.between(0.1, 0.8);
@@ -124,7 +125,7 @@ void reweigh(Terrain& terrain, Draws& draws, Kinds& kinds) {
     site.relays = is_empty ? 0 : draws.lognormal(std::pow(site.relays + least, power), site_spread);
     site.relays *= std::exp(country_spread * country.normal(1)) * (site.place.country.text() == "US" ? american : 1);
   }
-  if (draws.chance(0.2)) {
+  if (draws.chance(is_plain ? 0.85 : 0.15)) {
     kinds.emplace_back("few-towns");
     keep_few_towns(terrain, draws);
   }
@@ -134,13 +135,13 @@ void reweigh(Terrain& terrain, Draws& draws, Kinds& kinds) {
 }
 
 // Every route's excess over light is scaled by the luck of the world, of both sites, of both countries and of its own.
-void lay_routes(Terrain& terrain, RouteLaw law, const Routes& given, std::span<const Outlet> outlets, Draws& draws) {
-  const bool is_smooth = law != RouteLaw::kGiven && draws.chance(law == RouteLaw::kBand ? 0.8 : 0.15);
+void lay_routes(Terrain& terrain, RouteLaw law, bool is_smooth, const Routes& given, std::span<const Outlet> outlets,
+                Draws& draws) {
   const bool is_rough = law != RouteLaw::kGiven && !is_smooth;
   const auto spread = [&](double least, double most) {
     return is_smooth ? 0 : is_rough ? draws.between(least, most) : draws.sometimes(0.5, 0.03, 0.2);
   };
-  const double stretch = is_smooth ? 1 : draws.log_between(0.75, 1.45);
+  const double stretch = draws.log_between(is_smooth ? 0.65 : 0.75, is_smooth ? 1.2 : 1.45);
   const double site_spread = spread(0.1, 0.3);
   const double route_spread = spread(0.05, 0.45);
   const double country_spread = spread(0.05, 0.35);
@@ -216,9 +217,10 @@ Region Terrain::country_of(SiteIndex site) const {
   return region;
 }
 
-Terrain draw_terrain(const Routes* mesh, Draws& draws, Kinds& kinds) {
-  const RouteLaw law =
-      draws.chance(0.7) ? RouteLaw::kGiven : draws.one_of({RouteLaw::kTypical, RouteLaw::kLinear, RouteLaw::kBand});
+Terrain draw_terrain(const Routes* mesh, bool is_plain, Draws& draws, Kinds& kinds) {
+  const RouteLaw law = !is_plain && draws.chance(0.75)
+                           ? RouteLaw::kGiven
+                           : draws.one_of({RouteLaw::kTypical, RouteLaw::kLinear, RouteLaw::kBand});
   Routes given;
   if (law != RouteLaw::kGiven) {
     kinds.emplace_back("modelled-routes");
@@ -245,8 +247,9 @@ Terrain draw_terrain(const Routes* mesh, Draws& draws, Kinds& kinds) {
           static_cast<float>(distance_m(outlets[a].point, outlets[b].point)) / 1000;
     }
   }
-  reweigh(terrain, draws, kinds);
-  lay_routes(terrain, law, given, outlets, draws);
+  reweigh(terrain, is_plain, draws, kinds);
+  const bool is_smooth = law != RouteLaw::kGiven && (is_plain || draws.chance(0.2));
+  lay_routes(terrain, law, is_smooth, given, outlets, draws);
   find_hubs(terrain, draws);
 
   // Some hosts of any measured mesh are not where they say.

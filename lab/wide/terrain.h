@@ -36,7 +36,8 @@ struct Terrain {
   }
 };
 
-Terrain draw_terrain(const Routes* mesh, Draws& draws, Kinds& kinds);
+// A plain one has few towns and smooth routes, as a study or a test would make it up.
+Terrain draw_terrain(const Routes* mesh, bool is_plain, Draws& draws, Kinds& kinds);
 
 // The built-in latency model.
 double fastest_ms(double km);
