@@ -2,6 +2,9 @@ cmake_minimum_required(VERSION 3.25)
 project(driftway-audit VERSION 0.4.0 LANGUAGES C CXX)
 
 option(DRIFTWAY_TESTS "Build the tests and benchmarks" ON)
+option(CMAKE_UNITY_BUILD "Compile each folder as one unit, in a third of the time" ON)
+# It halves the time to compile all tests (journal/ci.md), so CI turns it on. Off, an edit compiles only its own file.
+option(DRIFTWAY_TESTS_IN_UNITS "Compile each suite of tests as one unit too" OFF)
 set(DRIFTWAY_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 
 if(NOT CMAKE_BUILD_TYPE)
@@ -25,8 +28,6 @@ if(DRIFTWAY_SANITIZE)
 endif()
 
 if(CMAKE_UNITY_BUILD)
-  # A folder is then one unit, so that its headers are parsed and instantiated once: journal/ci.md. The sanitizers' and
-  # fuzzers' builds ask for that. Others do not, since every edit would compile a whole folder.
   set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:$<$<COMPILE_LANGUAGE:CXX>:-Wno-subobject-linkage>>)
 endif()

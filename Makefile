@@ -45,7 +45,7 @@ test-real-time: everything
 	$(ctest) --label-exclude timeless
 
 sanitize:
-	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS="-DCMAKE_UNITY_BUILD=ON $(CMAKE_FLAGS) -DDRIFTWAY_SANITIZE=$(SANITIZE)"
+	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS="$(CMAKE_FLAGS) -DDRIFTWAY_SANITIZE=$(SANITIZE)"
 
 explore:
 	@$(install_packages) packaging/debian-packages-explore.txt
@@ -59,7 +59,9 @@ vectors: configured
 	JOBS=$(JOBS) tools/check-vectors $(BUILD)
 
 # It also needs ruff and mypy on the PATH. The map's TypeScript is type-checked when it is built.
-lint: configured
+# clang-tidy reads each file alone, which also shows that the file has its own includes.
+lint:
+	$(MAKE) configured BUILD=$(BUILD)-lint CMAKE_FLAGS=-DCMAKE_UNITY_BUILD=OFF
 	@$(install_packages) packaging/debian-packages-lint.txt
 	$(sources) '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
 	$(sources) '*.sh' .ci tools ':!*.py' spec/check | xargs -0 shellcheck
@@ -68,7 +70,7 @@ lint: configured
 	ruff check --quiet
 	ruff format --check --quiet
 	$(sources) '*.py' ':!tests' | xargs -0 -r dirname | sort -u | xargs -r -n 1 mypy
-	run-clang-tidy-22 -p $(BUILD) -j $(JOBS) -quiet -extra-arg=--warning-suppression-mappings=$(CURDIR)/.clang-suppressions \
+	run-clang-tidy-22 -p $(BUILD)-lint -j $(JOBS) -quiet -extra-arg=--warning-suppression-mappings=$(CURDIR)/.clang-suppressions \
 	  '^$(CURDIR)/(src|frozen|lab|tests|bench)/'
 
 format:
@@ -85,4 +87,4 @@ bundle: programs
 	ldd $(OUT)/bundle/driftway-* | awk '/=> \// && $$1 !~ /^lib[cm]\.so/ {print $$3}' | sort -u | xargs cp -t $(OUT)/bundle
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz
+	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-lint
