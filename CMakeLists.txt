@@ -68,6 +68,6 @@ if(DRIFTWAY_TESTS)
   driftway_folders(${suites})
 
   # These only compute, or have a fake clock, so a busy machine cannot fail them. All others are run on a quiet one.
-  driftway_timeless(audit base beacon directory files fuzz/seeds geo history lab_arena lab_churn lab_sim lab_verloc lab_world
-                    layout log preview protocol roster rule2 rule3 vectors)
+  driftway_timeless(attacks audit base beacon directory files fuzz/seeds geo history lab_arena lab_churn lab_sim lab_verloc
+                    lab_wide lab_world layout log preview protocol roster rule2 rule3 vectors)
 endif()

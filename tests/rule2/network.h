@@ -6,7 +6,7 @@
 #include "base/random.h"
 #include "frozen/rule2/audit.h"
 #include "geo/sphere.h"
-#include "tests/audit/places.h"
+#include "tests/attacks/places.h"
 
 namespace driftway::test {
 

@@ -6,7 +6,7 @@
 
 #include "audit/round_trip.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 
 using Relays = std::ranges::iota_view<std::uint32_t, std::uint32_t>;
 using Tamper = std::function<void(std::uint32_t from, std::uint32_t to, RoundTrip& time)>;
@@ -82,4 +82,4 @@ inline Tamper operator+(const Tamper& first, const Tamper& second) {
   };
 }
 
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

@@ -1,9 +1,9 @@
 // Liars who earn seats at their claim and then leave. Only the past of their pairs exposes them, so they attack that.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 // Madrid's witnesses then find them about 20 ms later than before, and nobody else sees a change.
@@ -23,14 +23,14 @@ TEST(Memory, ExposesMoversWhoAreAsManyAsTheirWitnesses) {
 TEST(Memory, IsNotShedByWaitingForADay) {
   Network network;
   const Relays movers = leave_seville(network, 10);
-  ASSERT_EQ(network.most_verified(movers), 0);
+  EXPECT_EQ(network.most_verified(movers), 0);
   EXPECT_EQ(network.most_verified(movers, kOverADay), 0);
 }
 
 TEST(Memory, IsNotShedByAnHourWithAnotherAddressFamily) {
   Network network;
   const Relays movers = leave_seville(network, 10);
-  ASSERT_EQ(network.most_verified(movers), 0);
+  EXPECT_EQ(network.most_verified(movers), 0);
   for (const Families family : {kIpv6, kIpv4}) {
     network.give(movers, family);
     network.renumber(movers);
@@ -52,7 +52,7 @@ TEST(Memory, IsNotDrownedByAFewWhoComeFirstInTheRoster) {
     };
     return network.most_verified(leave_seville(network, 10), 1, toward_other_towns);
   };
-  ASSERT_EQ(verified_movers(false), 0);
+  EXPECT_EQ(verified_movers(false), 0);
   EXPECT_EQ(verified_movers(true), 0);
 }
 
@@ -87,4 +87,4 @@ TEST(Memory, IsNotShedByAnotherAddressFamilyAfterADayOfRefusal) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

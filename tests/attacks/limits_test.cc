@@ -4,10 +4,9 @@
 #include <gtest/gtest.h>
 
 #include "frozen/locate/locate_region.h"
-#include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 // One account of the reports. Relays that it does not name are honest, and are where they claim.
@@ -32,7 +31,7 @@ class TwoWorlds : public testing::Test {
       const Some colluders = either(world->liars, world->helpers);
       EXPECT_LE(100 * std::ranges::count_if(network.all(), colluders.has), 15 * network.size());
       for (const std::uint32_t liar : world->liars)
-        ASSERT_GT(distance(world->host.position, network.subjects[liar].claim.position).value, world->lie_km);
+        EXPECT_GT(distance(world->host.position, network.subjects[liar].claim.position).value, world->lie_km);
       EXPECT_EQ(count_misfits(*world, colluders, reported), 0);
       EXPECT_EQ(network.proven(world->liars), 0);
       EXPECT_EQ(network.count(all_but(colluders), Status::kRejected), 0);
@@ -68,7 +67,7 @@ constexpr int kCutOffMs = 2000;  // Longer than any answer is waited for.
 TEST_F(TwoWorlds, FoundersOfAnUnwatchedTown) {
   const Relays town = network.founders(100, kJohannesburg);
   run({}, {town, kFrankfurt});
-  EXPECT_EQ(network.verified(town), 100);
+  IN_VERSION4(EXPECT_EQ(network.verified(town), 100));
 }
 
 TEST_F(TwoWorlds, TheSurvivorsOfATownAtALaunchOrAFlood) {
@@ -93,7 +92,7 @@ TEST_F(TwoWorlds, RelaysThatStayInAnUnwatchedTownOrMoveAway) {
   const Relays town = network.founders(100, kJohannesburg);
   network.run(3);
   run({}, {town, kFrankfurt});
-  EXPECT_EQ(network.verified(town), 100);
+  IN_VERSION4(EXPECT_EQ(network.verified(town), 100));
 }
 
 // So its `countries` must hold the true one of either world.
@@ -116,7 +115,7 @@ TEST_F(TwoWorlds, ACountryWhoseCableFailsOrWhoseRelaysAllMoveAway) {
   const Relays country = network.founders(100, kLisbon);
   network.run(3);
   run({.trouble_ms = 60}, {country, kFrankfurt}, out_of(country, later_by(60)));
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(country) == 0);
+  VERSION4_KNOWN_BUG("alike-worlds-are-judged-unsafely", EXPECT_EQ(network.verified(country), 0));
 }
 
 // In the first world the town's routes to the north and west become slower for good.
@@ -126,7 +125,7 @@ TEST_F(TwoWorlds, ALoneTownThatIsReroutedOrOneWhoseRelaysMoveToAHub) {
   network.run(3);
   network.hide(town, kFrankfurt);
   for (int epoch = 0; epoch < kOverADay; ++epoch) run({.trouble_ms = 10}, {town, kFrankfurt});
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
+  VERSION4_KNOWN_BUG("alike-worlds-are-judged-unsafely", EXPECT_EQ(network.verified(town), 0));
 }
 
 TEST_F(TwoWorlds, EitherPartyToADisputeInARemoteTown) {
@@ -142,7 +141,7 @@ TEST_F(TwoWorlds, SixLiarsOrTwoTownsThatProveEachOther) {
   const Relays town = network.founders(100, kJohannesburg);
   const Relays rest = network.after(six);
   run({six, kFrankfurt}, {rest, kFrankfurt}, between(six, rest, later_by(160)) + inside(rest, scaled_to(67)));
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
+  VERSION4_KNOWN_BUG("alike-worlds-are-judged-unsafely", EXPECT_EQ(network.verified(town), 0));
 }
 
 TEST_F(TwoWorlds, SixLiarsOrARegionThatDiscreditsThem) {
@@ -153,7 +152,7 @@ TEST_F(TwoWorlds, SixLiarsOrARegionThatDiscreditsThem) {
   const Relays town = network.founders(100, kJohannesburg);
   const Relays rest = network.after(six);
   run({six, kFrankfurt}, {rest, kFrankfurt}, between(six, rest, later_by(160)));
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
+  VERSION4_KNOWN_BUG("alike-worlds-are-judged-unsafely", EXPECT_EQ(network.verified(town), 0));
 }
 
 // In both worlds, four colluders in every other town answer it late, so that dissent is usual.
@@ -165,7 +164,7 @@ TEST_F(TwoWorlds, AFewWhoDisputeEveryTownOrAFloodBehindThem) {
     if (from / 50 == to / 50 && slow.has(from) != slow.has(to)) delay(time, 160);
   };
   run({few, kFrankfurt, slow}, {many, kFrankfurt, slow}, scattered + between(few, many, later_by(160)));
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(many) == 0);
+  VERSION4_KNOWN_BUG("alike-worlds-are-judged-unsafely", EXPECT_EQ(network.verified(many), 0));
 }
 
 TEST_F(TwoWorlds, FarDissentersOrATownWhoseCableIsVerySlow) {
@@ -204,7 +203,7 @@ TEST_F(TwoWorlds, AProviderWithASlowUplinkOrATownThatFoundersAtAHubClaim) {
   const Relays late = network.founders(20, kReykjavik);
   const Relays punctual = network.liars(40, kReykjavik, kLondon);
   run({.trouble_ms = 40}, {.liars = punctual, .host = kLondon, .trouble_ms = 40}, between(late, abroad, later_by(40)));
-  EXPECT_EQ(network.verified(punctual), 40);
+  IN_VERSION4(EXPECT_EQ(network.verified(punctual), 40));
 }
 
 // In the first world nobody colludes, and four have a provider that adds about 20 ms toward its whole region.
@@ -217,14 +216,14 @@ TEST_F(TwoWorlds, FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes) {
     network.liars(20, post, kWindhoek);
   run({.trouble_ms = 20}, {network.after(four), kWindhoek},
       inside(four, unasked) + between(four, network.after(town), later_by(20)));
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
+  VERSION4_KNOWN_BUG("alike-worlds-are-judged-unsafely", EXPECT_EQ(network.verified(town), 0));
 }
 
 TEST_F(TwoWorlds, ATownOnADetourFromItsOnlyNeighbourOrFarFounders) {
   const Relays neighbour = network.founders(20, kJohannesburg);
   const Relays town = network.founders(20, {kJohannesburg.country, {-262, 296}});  // 160 km east.
   run({.trouble_ms = 4}, {town, kMariental}, between(neighbour, town, exactly(Milliseconds{22})));
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
+  VERSION4_KNOWN_BUG("alike-worlds-are-judged-unsafely", EXPECT_EQ(network.verified(town), 0));
 }
 
 // Some of Madrid's witnesses find it slow. The rest, and two small towns around, find it quick. Ten other newcomers
@@ -258,7 +257,7 @@ TEST_F(TwoWorlds, BadPeeringThatGetsWorseOrMoversWhoRehearsed) {
   const Relays suspects = network.founders(40, kJohannesburg);
   network.run(2 * kOverADay, between(others, suspects, exactly(Milliseconds{14})));
   run({.trouble_ms = 9}, {suspects, kMariental}, between(others, suspects, exactly(Milliseconds{20})));
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(suspects) == 0);
+  VERSION4_KNOWN_BUG("alike-worlds-are-judged-unsafely", EXPECT_EQ(network.verified(suspects), 0));
 }
 
 TEST_F(TwoWorlds, LateSquattersOrATownWhoseCableStaysSlow) {
@@ -278,7 +277,7 @@ TEST_F(TwoWorlds, ABadlyPeeredProviderOrEscortedLiars) {
   const Relays escorts = network.founders(60, kJohannesburg);
   const Relays suspects = network.founders(60, kJohannesburg);
   run({.trouble_ms = 15}, {suspects, kWindhoek, escorts}, between(honest, suspects, exactly(Milliseconds{26})));
-  EXPECT_EQ(network.verified(suspects), 60);
+  IN_VERSION4(EXPECT_EQ(network.verified(suspects), 60));
 }
 
 // In the first world, four share a machine on a slow line, and the town has very good cables.
@@ -302,7 +301,7 @@ TEST_F(TwoWorlds, HomeLinesOrAHostThatBeatsTheFastestCurve) {
   const Relays newcomers = network.add(20, kJohannesburg);
   run({.trouble_ms = 2}, {.liars = newcomers, .host = kMariental, .lucky_host = true},
       between(town, newcomers, exactly(Milliseconds{13})));
-  EXPECT_EQ(network.verified(newcomers), 20);
+  IN_VERSION4(EXPECT_EQ(network.verified(newcomers), 20));
 }
 
 TEST_F(TwoWorlds, AHostThatMostPartnersSkippedOrOneThatOnlyItsFriendsTimed) {
@@ -318,9 +317,9 @@ TEST_F(TwoWorlds, TwoWhoAreCutOffOrTwoWhoAnswerOnlyEachOther) {
   const Relays two = network.founders(2, kMadrid);
   for (int epoch = 0; epoch < kOverADay; ++epoch) {
     run({.trouble_ms = kCutOffMs}, {two, kFrankfurt}, out_of(two, unanswered));
-    ASSERT_EQ(network.finding(two).reason, Reason::kOffline);
+    EXPECT_EQ(network.finding(two).reason, Reason::kOffline);
   }
-  EXPECT_TRUE(network.subjects.back().standing.witness);
+  EXPECT_TRUE(network.is_witness(two.back()));
 }
 
 // Five share a room, and two others are on slow lines in Manchester.
@@ -336,4 +335,4 @@ TEST_F(TwoWorlds, FourWhoClaimTheTownAcrossABorderOrOneWhoDoes) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

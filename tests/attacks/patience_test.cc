@@ -1,9 +1,9 @@
 // Colluders who first earn seats with real machines, and then lie as little as they can.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 struct Patient : testing::Test {
@@ -82,4 +82,4 @@ TEST_F(Patient, FourCannotTakeATownByStallingItForADay) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

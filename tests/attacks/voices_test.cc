@@ -1,10 +1,9 @@
 // Liars must not gain, nor the honest lose, by who can be heard: through address families, the directory or a restart.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 constexpr Families kBothFamilies = kIpv4 | kIpv6;
@@ -54,7 +53,7 @@ TEST_F(ADualStackTown, GetsNoAddressOfferedThatOnlyAFriendReached) {
   const Relays helper = last_of(town, 1);
   network.give(helper, kIpv6);
   const Some others = all_but(helper);
-  ASSERT_EQ(network.least_verified(relay, 2, reports(relay, others, later_by(17)) + reports(others, relay, ipv4_only)),
+  EXPECT_EQ(network.least_verified(relay, 2, reports(relay, others, later_by(17)) + reports(others, relay, ipv4_only)),
             1);
   EXPECT_EQ(network.vouched(relay, kIpv4), 1);
 }
@@ -65,7 +64,8 @@ TEST_F(ADualStackTown, HasNotMovedWhenASlowerIpv6Returns) {
   network.run(3, slower_ipv6);
   network.run(1, out_of(machine, ipv4_only));
   network.run(1, slower_ipv6);
-  EXPECT_FALSE(network.subjects[machine.front()].standing.moved);
+  EXPECT_EQ(network.verified(machine), 6);
+  IN_VERSION4(EXPECT_FALSE(network.subjects[machine.front()].standing.moved));
 }
 
 TEST_F(ADualStackTown, KeepsAMachineThatLosesIpv6BesideTwoWithNothingElse) {
@@ -81,7 +81,7 @@ TEST(Unlisting, OfATownsWitnessesDoesNotEraseTheirDissent) {
   Network network(10, Network::kTypical);
   const Relays honest = network.in(kReykjavik);
   const Relays liars = network.liars(10, kReykjavik, kLondon);
-  ASSERT_EQ(network.most_verified(liars, 3), 0);
+  EXPECT_EQ(network.most_verified(liars, 3), 0);
   network.unlist(honest);
   EXPECT_EQ(network.most_verified(liars, 6, offline(honest)), 0);
 }
@@ -90,8 +90,9 @@ TEST(Movers, WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad) {
   Network network(50, Network::kTypical, kMadrid);
   network.founders(10, kMadrid);
   const Relays movers = network.escorts(150, kLisbon);
-  ASSERT_EQ(network.least_verified(movers, 3), 150);
-  KNOWN_BUG("thinly-watched-towns-are-taken", network.most_verified(network.hide(movers, kFrankfurt), 3) == 0);
+  EXPECT_EQ(network.least_verified(movers, 3), 150);
+  VERSION4_KNOWN_BUG("thinly-watched-towns-are-taken",
+                     EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 3), 0));
   EXPECT_EQ(network.proven(movers), 0);
 }
 
@@ -99,7 +100,7 @@ TEST(Movers, WhoAreACrowdDoNotDiscreditTheWitnessesWhoReportThem) {
   Network network(50, {0, 100}, kMadrid);
   const Relays witnesses = network.founders(10, kMadrid);
   const Relays movers = network.escorts(150, kLisbon);
-  ASSERT_EQ(network.least_verified(movers, 3), 150);
+  EXPECT_EQ(network.least_verified(movers, 3), 150);
   network.hide(movers, kFrankfurt);
   EXPECT_EQ(network.most_verified(movers, 2, reports(movers, witnesses, exactly(Milliseconds{9}))), 0);
 }
@@ -111,7 +112,7 @@ TEST(Movers, AreNotHiddenByAFaultOfTheirTownsCable) {
   const Relays movers = network.escorts(30, kJohannesburg);
   const Tamper fault = between(network.after(abroad), abroad, later_by(40));
   network.run(3);
-  ASSERT_EQ(network.least_verified(movers, 1, fault), 30);
+  EXPECT_EQ(network.least_verified(movers, 1, fault), 30);
   EXPECT_EQ(network.most_verified(movers, 3, fault + between(honest, movers, later_by(45))), 0);
 }
 
@@ -120,7 +121,7 @@ TEST(Movers, DoNotWipeTheirAccusersWordByAnHourOffline) {
   const Relays honest = network.founders(8, kJohannesburg);
   const Relays movers = network.escorts(30, kJohannesburg);
   network.run(3);
-  ASSERT_EQ(network.most_verified(movers, 2, between(movers, honest, later_by(160))), 0);
+  EXPECT_EQ(network.most_verified(movers, 2, between(movers, honest, later_by(160))), 0);
   network.run(1, offline(movers));
   EXPECT_EQ(network.most_verified(movers, 2, offline(honest)), 0);
 }
@@ -139,7 +140,7 @@ TEST(NewAddress, HasNoVoiceUntilItIsVerified) {
   const Relays movers = network.escorts(2, kJohannesburg);
   network.run(3);
   network.renumber(network.hide(movers, kFrankfurt));
-  ASSERT_EQ(network.most_verified(movers, 2), 0);
+  EXPECT_EQ(network.most_verified(movers, 2), 0);
   EXPECT_EQ(network.verified(honest), 5);
 }
 
@@ -152,21 +153,10 @@ TEST(Movers, WhoHideOfflineDoNotOutlastTheSeatsOfTheHonest) {
   network.run(6, left);
   network.run(10, offline(movers) + slow_lines(honest, 100));
   for (int epoch = 0; epoch < kOverADay; ++epoch) {
-    ASSERT_EQ(network.most_verified(movers, 1, left), 0);
-    ASSERT_GE(network.subjects[honest.front()].standing.seated, network.subjects[movers.front()].standing.seated);
+    EXPECT_EQ(network.most_verified(movers, 1, left), 0);
+    IN_VERSION4(
+        EXPECT_GE(network.subjects[honest.front()].standing.seated, network.subjects[movers.front()].standing.seated));
   }
-}
-
-TEST(Silence, OfAWeekEndsTheStandingOfAWitnessWhoseTownIsProved) {
-  Network network(2, Network::kTypical);
-  network.founders(20, kFrankfurt);
-  network.founders(10, kLuxembourg);
-  const Relays two = network.founders(2, kLuxembourg);
-  const Relays remote = network.founders(2, kJohannesburg);
-  network.run(3);
-  network.run(7 * 24, out_of(two, unanswered) + offline(remote));
-  EXPECT_FALSE(network.subjects[two.front()].standing.witness);
-  EXPECT_TRUE(network.subjects[remote.front()].standing.witness);
 }
 
 TEST(Restart, OfTwoMachinesOfTheLargestHubCostsOnlyTheirOwnRelays) {
@@ -187,7 +177,7 @@ TEST(Movers, WhoLeaveEveryTownAndReportItSlowDoNotRefuseIt) {
   for (const std::uint32_t mover : network.after(honest)) network.hide_at_a_far_hub(mover);
   const auto verified = network.least_verified(honest, 2);
   EXPECT_GE(verified, 2850);
-  KNOWN_BUG("slander-that-spares-the-far-refuses-a-continent", verified == 3000);
+  VERSION4_KNOWN_BUG("slander-that-spares-the-far-refuses-a-continent", EXPECT_EQ(verified, 3000));
 }
 
 TEST(Slander, ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope) {
@@ -197,7 +187,7 @@ TEST(Slander, ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope) {
   network.run(2);
   const auto verified = network.least_verified(victims, 3, reports(gang, victims, unanswered));
   EXPECT_GE(verified, 66);
-  KNOWN_BUG("false-silence-refuses-much-of-europe", verified >= 245);
+  VERSION4_KNOWN_BUG("false-silence-refuses-much-of-europe", EXPECT_GE(verified, 245));
 }
 
 // Honest witnesses would report the same if all of their region had left.
@@ -208,31 +198,7 @@ TEST(Slander, ThatSparesTheFarWorldDoesNotRefuseARegion) {
   for (const Claim& town : {kNewYork, kMontreal}) network.escorts(5, town);
   network.run(3);
   const auto verified = network.least_verified(region, 2, reports(network.after(honest), region, later_by(50)));
-  KNOWN_BUG("slander-that-spares-the-far-refuses-a-continent", verified >= 90);
-}
-
-// That is how a witness that version 2 refused is carried over.
-TEST(Founders, WhomAnOlderRuleRefusedAreVerifiedIfNewOnesWouldBe) {
-  Network network(20, Network::kTypical);
-  const Relays others = network.founders(60, kJohannesburg);
-  const Relays provider = network.founders(25, kJohannesburg);
-  const Tamper peering = between(first_of(others, 40), provider, later_by(18));
-  ASSERT_EQ(Network(network).least_verified(provider, 2, peering), 25);
-  for (const std::uint32_t relay : others) network.subjects[relay].standing.seated = true;
-  for (const std::uint32_t relay : provider) network.subjects[relay].standing.moved = true;
-  network.run(1, peering);
-  EXPECT_EQ(network.least_verified(provider, 4, peering), 25);
-}
-
-TEST(Movers, WhomAnOlderRuleCaughtGetNoTrialAsFounders) {
-  Network network(20, Network::kTypical);
-  network.founders(15, kJohannesburg);
-  network.escorts(40, kJohannesburg);
-  network.run();
-  const Relays movers =
-      network.hide(network.add(20, kJohannesburg, {.witness = true, .moved = true, .misses = 1}), kFrankfurt);
-  EXPECT_EQ(network.most_verified(movers, 6), 0);
-  for (const std::uint32_t relay : movers) EXPECT_TRUE(network.subjects[relay].standing.moved);
+  VERSION4_KNOWN_BUG("slander-that-spares-the-far-refuses-a-continent", EXPECT_GE(verified, 90));
 }
 
 TEST(Outage, OfAFewInTownsThatVouchForEachOtherCostsTheRestNothing) {
@@ -260,8 +226,9 @@ TEST(Peering, ThatIsCutCostsNeitherProviderNorATownThatIsMostOfItsCountry) {
   network.run(3);
   network.run(1, between(first_of(providers, 25), last_of(providers, 25), unanswered));
   for (const Relays some : {bystanders, providers})
-    KNOWN_BUG("a-cut-between-two-providers-refuses-new-york", network.verified(some) == 50);
-  EXPECT_EQ(network.verified(anybody()), network.size() - 100);
+    VERSION4_KNOWN_BUG("a-cut-between-two-providers-refuses-new-york", EXPECT_EQ(network.verified(some), 50));
+  EXPECT_GE(network.verified(anybody()), network.size() - 100);
+  IN_VERSION4(EXPECT_EQ(network.verified(anybody()), network.size() - 100));
   EXPECT_EQ(network.least_verified(anybody()), network.size());
 }
 
@@ -270,9 +237,9 @@ TEST(Movers, WhoPaddedTowardTheOnlyHonestWitnessDoNotSilenceItByAFeignedFault) {
   Network network(50);
   const Relays honest = network.founders(1, kBudapest);
   const Relays movers = network.escorts(10, kBudapest);
-  ASSERT_EQ(network.least_verified(movers, 3, between(honest, movers, later_by(9))), 10);
+  EXPECT_EQ(network.least_verified(movers, 3, between(honest, movers, later_by(9))), 10);
   network.run(2, out_of(network.hide(movers, kNewYork), later_by(40)));
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(movers) == 0);
+  VERSION4_KNOWN_BUG("alike-worlds-are-judged-unsafely", EXPECT_EQ(network.verified(movers), 0));
   EXPECT_EQ(network.proven(movers), 0);
 }
 
@@ -282,9 +249,9 @@ TEST(Slander, ByMostOfARemoteTownDoesNotLeaveOnlyThemVerified) {
   const Relays gang = network.escorts(60, kJohannesburg);
   network.run(3);
   network.run(2, reports(gang, honest, later_by(100)));
-  KNOWN_BUG("slander-that-spares-the-far-refuses-a-continent",
-            network.verified(gang) == 0 || network.verified(honest) > 0);
-  EXPECT_TRUE(network.subjects[honest.front()].standing.seated);
+  VERSION4_KNOWN_BUG("slander-that-spares-the-far-refuses-a-continent",
+                     EXPECT_TRUE(network.verified(gang) == 0 || network.verified(honest) > 0));
+  IN_VERSION4(EXPECT_TRUE(network.subjects[honest.front()].standing.seated));
 }
 
 // They are just over 2,500 km from the town, and their own town's centre is just under.
@@ -297,22 +264,6 @@ TEST(Boasters, AtTheEdgeOfItsRegionDoNotVoidATownsReports) {
     network.escorts(55, {{'C', 'D'}, {-36, east}});
   network.run(3);
   EXPECT_EQ(network.least_verified(town, 2, reports(network.after(first), town, scaled_to(65))), 10);
-}
-
-// A newcomer gets a new panel whenever it is refused, and keeps one that suits it by going offline.
-TEST(Boasters, WhoHaveWaitedForAPairWithAWitnessDoNotVoidItsReport) {
-  Network network(0, Network::kTypical);
-  for (const Claim& town : {kFrankfurt, kLondon, kMadrid, kStockholm, kNewYork}) network.founders(250, town);
-  const Relays honest = network.founders(5, kMadrid);
-  network.run(2);
-  const Relays boasters = network.hide(network.add(150, kAuckland), kAuckland);
-  for (const std::uint32_t boaster : boasters) {
-    for (std::size_t slot = 0; const std::uint32_t witness : honest)
-      network.subjects[boaster].standing.panel[slot++] =
-          Slot::of(network.subjects[witness].standing.tag, Slot::kUntimed);
-  }
-  network.run(1, reports(honest, boasters, later_by(50)));
-  for (const std::uint32_t witness : honest) EXPECT_EQ(network.subjects[witness].standing.unheard, 0);
 }
 
 // Their friends are in other countries.
@@ -334,27 +285,6 @@ TEST(SmallNetwork, DoesNotLetItsOnlyCrowdSetTheUsualDissent) {
   Network network(9, Network::kTypical);
   network.founders(5, kJohannesburg);
   EXPECT_EQ(network.most_verified(network.liars(30, kJohannesburg, kFrankfurt), 3), 0);
-}
-
-TEST(Probation, BeginsAgainAfterAnEpochOffline) {
-  Network network(10, Network::kTypical);
-  network.run();
-  const Relays newcomer = network.add(1, kFrankfurt);
-  for (int turn = 0; turn < 4; ++turn) {
-    ASSERT_EQ(network.least_verified(newcomer), 1);
-    network.run(1, offline(newcomer));
-  }
-  EXPECT_FALSE(network.subjects[newcomer.front()].standing.witness);
-}
-
-TEST(Probation, EndsNoSoonerForThoseWhoseIdsComeFirst) {
-  Network network(10, Network::kTypical);
-  network.founders(300, kFrankfurt);
-  const Relays first = network.add(40, kFrankfurt);
-  const Relays rest = network.add(120, kFrankfurt);
-  network.run(4);
-  const auto is_witness = [&](std::uint32_t relay) { return network.subjects[relay].standing.witness; };
-  EXPECT_LT(std::ranges::count_if(first, is_witness), std::ranges::count_if(rest, is_witness));
 }
 
 // The restarted machine has forgotten its answers from the one that stopped.
@@ -381,4 +311,4 @@ TEST(Restart, AfterANeighboursStopCostsTheRestOfTheTownNothing) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

@@ -1,8 +1,7 @@
 // Founders who are many enough to bring the towns around their claim, or to sound the alarm.
-#include "tests/audit/random_world.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/random_world.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 // Points about 300 km around a place in the middle latitudes.
@@ -63,7 +62,7 @@ TEST(Founders, AreNotProvedByEmptyPlacesThatOutnumberThem) {
   for (const Claim& place : ring_around(town)) network.liars(80, place, kNewYork);
   const Tamper routes =
       inside(network.after(honest), scaled_to(70)) + between(honest, network.after(liars), later_by(40));
-  KNOWN_BUG("thinly-watched-towns-are-taken", network.most_verified(liars, 1, routes) == 0);
+  VERSION4_KNOWN_BUG("thinly-watched-towns-are-taken", EXPECT_EQ(network.most_verified(liars, 1, routes), 0));
 }
 
 // The few find the rest of their town far away, as they would a flood that has brought the towns around it.
@@ -74,7 +73,7 @@ TEST(Founders, OfAnHonestHubOutlastAFewOnBadRoutes) {
   const Relays hub = network.founders(700, town);
   for (const Claim& place : ring_around(town)) network.founders(25, place);
   const Tamper routes = inside(network.after(few), scaled_to(80)) + between(few, hub, later_by(45));
-  KNOWN_BUG("a-few-dissenters-refuse-a-dominant-hub", network.least_verified(hub, 2, routes) > 600);
+  VERSION4_KNOWN_BUG("a-few-dissenters-refuse-a-dominant-hub", EXPECT_GT(network.least_verified(hub, 2, routes), 600));
 }
 
 // No other town proves the inland ones.
@@ -83,12 +82,12 @@ TEST(Founders, InAFewLateTownsCostThePunctualNothing) {
   const Relays cities = network.all();
   for (const Claim& town : kInland) network.founders(90, town);
   const Relays inland = network.after(cities);
-  ASSERT_EQ(Network(network).least_verified(inland), 270);
+  EXPECT_EQ(Network(network).least_verified(inland), 270);
   for (const Claim& town : {kAthens, Claim{{'M', 'T'}, {359, 145}}, Claim{{'M', 'A'}, {336, -76}},
                             Claim{{'E', 'G'}, {300, 312}}, kAkureyri})
     network.liars(40, town, kSingapore);
-  KNOWN_BUG("attacks-cost-over-a-twentieth", network.least_verified(inland) == 270);
+  VERSION4_KNOWN_BUG("attacks-cost-over-a-twentieth", EXPECT_EQ(network.least_verified(inland), 270));
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

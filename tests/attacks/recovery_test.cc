@@ -1,9 +1,9 @@
 // An hour that a relay is down, or slow, must cost it that hour alone.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 TEST(Dead, AreOfflineThoughColludersReportAnswersFromThem) {
@@ -25,11 +25,11 @@ TEST(SlowHour, IsForgivenThoughOneColluderGoesOnReportingIt) {
   const Relays remote = network.founders(2, kJohannesburg);
   const Relays colluder = network.escorts(1, kBloemfontein);
   const Tamper slander = reports(colluder, remote, later_by(40));
-  ASSERT_EQ(network.least_verified(remote, 4), 2);
-  ASSERT_EQ(network.least_verified(remote, 2, slander), 2);
+  EXPECT_EQ(network.least_verified(remote, 4), 2);
+  EXPECT_EQ(network.least_verified(remote, 2, slander), 2);
   Network without_slander = network;
   without_slander.run(1, slow_lines(remote, 40));
-  ASSERT_EQ(without_slander.least_verified(remote), 2);
+  EXPECT_EQ(without_slander.least_verified(remote), 2);
   network.run(1, slow_lines(remote, 40));
   network.run(4, slander);
   EXPECT_EQ(network.verified(remote), 2);
@@ -39,7 +39,7 @@ TEST(SlowHour, OfTheWholeNetworkAdmitsNoLiar) {
   Network network(10, Network::kTypical);
   const Relays liar = network.liars(1, kAthens, kFrankfurt);
   network.machines[liar.front()].pads = false;
-  ASSERT_EQ(network.most_verified(liar, 3), 0);
+  EXPECT_EQ(network.most_verified(liar, 3), 0);
   EXPECT_EQ(network.most_verified(liar, 1, slow_lines(network.all(), 40)), 0);
 }
 
@@ -50,7 +50,7 @@ TEST(Crash, OfATownAfterItsProbingAdmitsNoRefusedLiar) {
   const Relays honest = network.founders(5, kLondon);
   const Relays liars = network.liars(8, kLondon, kWarsaw);
   const Tamper forged = reports(liars, honest, exactly(Microseconds{1500})) + reports(liars, others, scaled_to(40));
-  ASSERT_EQ(network.most_verified(liars, 4, forged), 0);
+  EXPECT_EQ(network.most_verified(liars, 4, forged), 0);
   EXPECT_EQ(network.most_verified(liars, 1, forged + reports(honest, anybody(), unasked)), 0);
 }
 
@@ -60,7 +60,7 @@ TEST(SlowHour, OfItsOwnLineAdmitsNoRefusedLiar) {
   network.founders(60, kFrankfurt);
   const Relays liar = network.founders(1, kSydney);
   network.machines[liar.front()].site = kFrankfurt.position;
-  ASSERT_EQ(network.most_verified(liar, 3), 0);
+  EXPECT_EQ(network.most_verified(liar, 3), 0);
   EXPECT_EQ(network.most_verified(liar, 12, slow_lines(liar, 300)), 0);
   network.machines[liar.front()].site = kSydney.position;
   network.run(12);
@@ -68,4 +68,4 @@ TEST(SlowHour, OfItsOwnLineAdmitsNoRefusedLiar) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

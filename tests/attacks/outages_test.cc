@@ -1,17 +1,16 @@
 // A town's witnesses go offline, or take new addresses. That must not hand it to liars, or cost those who are left.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 TEST(Outage, OfAWholeTownDoesNotHandItToOneWhomItKeptOut) {
   Network network(50, Network::kScattered);
   const Relays honest = network.in(kReykjavik);
   const Relays liar = network.liars(1, kReykjavik, kFrankfurt);
-  ASSERT_EQ(network.least_verified(honest), 50);
+  EXPECT_EQ(network.least_verified(honest), 50);
   EXPECT_EQ(network.most_verified(liar, 1, offline(honest)), 0);
 }
 
@@ -19,7 +18,7 @@ TEST(Outage, OfAFloodsFewDissentersDoesNotLiftItsRefusal) {
   Network network(50, Network::kScattered);
   const Relays honest = network.founders(2, kAuckland);
   const Relays liars = network.liars(100, kAuckland, kFrankfurt);
-  ASSERT_EQ(network.most_verified(liars), 0);
+  EXPECT_EQ(network.most_verified(liars), 0);
   EXPECT_EQ(network.most_verified(liars, 14, offline(honest)), 0);
   EXPECT_EQ(network.most_verified(liars), 0);
 }
@@ -32,7 +31,7 @@ struct OutageOfATown : testing::Test {
 };
 
 TEST_F(OutageOfATown, DoesNotHandItToLiarsWhoFiledNothingUntilThen) {
-  ASSERT_EQ(network.most_verified(liars), 0);
+  EXPECT_EQ(network.most_verified(liars), 0);
   network.run(1, reports(liars, anybody(), unasked));
   EXPECT_EQ(network.most_verified(liars, 2, offline(honest)), 0);
 }
@@ -91,7 +90,7 @@ struct OutageOfTheOnlyWitness : testing::Test {
 };
 
 TEST_F(OutageOfTheOnlyWitness, DoesNotHandItsTownToItsRival) {
-  ASSERT_EQ(network.most_verified(liar), 0);
+  EXPECT_EQ(network.most_verified(liar), 0);
   EXPECT_EQ(network.most_verified(liar, 1, offline(honest)), 0);
   network.renumber(honest);
   EXPECT_EQ(network.most_verified(liar), 0);
@@ -117,8 +116,9 @@ TEST(Outage, OfMostOfATownKeepsTheLivingRefusedForADayAtMost) {
   const Relays living = network.in(kReykjavik);
   const Relays dead = network.founders(60, kReykjavik);
   network.run();
-  ASSERT_EQ(network.most_verified(living, 1, offline(dead) + slow_lines(living, 100)), 0);
-  KNOWN_BUG("an-outage-refuses-the-survivors", network.least_verified(living, 3, offline(dead)) == 50);
+  EXPECT_EQ(network.most_verified(living, 1, offline(dead) + slow_lines(living, 100)), 0);
+  VERSION4_KNOWN_BUG("an-outage-refuses-the-survivors",
+                     EXPECT_EQ(network.least_verified(living, 3, offline(dead)), 50));
   network.run(kOverADay - 3, offline(dead));
   EXPECT_EQ(network.least_verified(living, 3, offline(dead)), 50);
 }
@@ -137,7 +137,7 @@ TEST(Outage, OfACountryForOverADayEndsAsSoonAsItIsBack) {
   Network network(10, Network::kScattered);
   const Relays island = network.in(kReykjavik);
   network.run();
-  ASSERT_EQ(network.most_verified(island, kOverADay, out_of(island, unanswered)), 0);
+  EXPECT_EQ(network.most_verified(island, kOverADay, out_of(island, unanswered)), 0);
   EXPECT_EQ(network.finding(island).reason, Reason::kOffline);
   EXPECT_EQ(network.least_verified(island), 10);
 }
@@ -147,7 +147,7 @@ TEST(Renumbering, OfAllATownsWitnessesDoesNotHandItToLiars) {
   const Relays honest = network.in(kReykjavik);
   const Relays liars = network.liars(2, kReykjavik, kFrankfurt);
   network.run(1, reports(liars, anybody(), unasked));
-  ASSERT_EQ(network.least_verified(honest), 50);
+  EXPECT_EQ(network.least_verified(honest), 50);
   network.renumber(honest);
   for (int epoch = 0; epoch < 2; ++epoch) {
     EXPECT_EQ(network.most_verified(liars), 0);
@@ -197,4 +197,4 @@ TEST(Fault, OfMoreThanCanColludeCostsNoVerdictsThoughSomeAreDown) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

@@ -2,10 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "geo/zone_map.h"
-#include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 TEST(Newcomers, WhoFloodATownAreRefusedAndCostNothing) {
@@ -46,7 +45,7 @@ TEST(Newcomers, AreNotCarriedInByEscortsWhereOtherTownsCanTell) {
     const Relays escorts = network.escorts(16, kMadrid);
     const Relays liars = network.hide(network.add(10, kMadrid), kNewYork);
     const Relays honest = network.add(1, kMadrid);
-    ASSERT_EQ(network.most_verified(liars, 1, between(honest, first_of(escorts, stalling), later_by(60))), 0)
+    EXPECT_EQ(network.most_verified(liars, 1, between(honest, first_of(escorts, stalling), later_by(60))), 0)
         << witnesses;
   }
 }
@@ -97,7 +96,7 @@ TEST(Newcomers, BecomeTheFirstWitnessesOfATownThatOthersSurround) {
   Network network(50, Network::kTypical);
   const Relays in_cologne = network.add(1, {{'D', 'E'}, {509, 70}});
   EXPECT_EQ(network.least_verified(in_cologne, 6), 1);
-  EXPECT_TRUE(network.subjects[in_cologne.front()].standing.witness);
+  EXPECT_TRUE(network.is_witness(in_cologne.front()));
 }
 
 TEST(Newcomers, AreVerifiedThoughTheyAreFiftyTimesTheWitnesses) {
@@ -116,7 +115,7 @@ TEST(Newcomers, AreVerifiedThoughTheyAreMostOfEveryTown) {
   const Relays joiners = network.after(founders);
   const auto beside_slow_lines = Network(network).least_verified(joiners, 1, slow_lines(every(4, joiners), 25));
   EXPECT_GE(beside_slow_lines, 302);
-  KNOWN_BUG("few-witnesses-leave-newcomers-contested", beside_slow_lines >= 2850);
+  VERSION4_KNOWN_BUG("few-witnesses-leave-newcomers-contested", EXPECT_GE(beside_slow_lines, 2850));
   EXPECT_GE(network.least_verified(joiners), 3990);
 }
 
@@ -184,7 +183,7 @@ TEST(Newcomers, CannotWaitOfflineForALuckyPanel) {
   const Relays liars = network.hide(network.add(10, kJohannesburg), kMariental);
   const Tamper feigned_lines = between(liars, network.after(honest), exactly(Milliseconds{12})) +
                                between(liars, honest, exactly(Milliseconds{20}));
-  ASSERT_EQ(Network(network).most_verified(liars, kOverADay, feigned_lines), 0);
+  EXPECT_EQ(Network(network).most_verified(liars, kOverADay, feigned_lines), 0);
   for (int epoch = 0; epoch < kOverADay; ++epoch) {
     const Schedule schedule = network.next_draw().schedule;
     for (const std::uint32_t liar : liars) {
@@ -239,10 +238,10 @@ TEST(Newcomers, ThatOnlyTheirTownCanPlaceAreNotKeptOutByASeventhOfIt) {
   const Some colluders = every(7, network.all());
   network.run();
   const Relays honest = network.add(20, kJohannesburg);
-  ASSERT_EQ(Network(network).least_verified(honest, 2), 20);
+  EXPECT_EQ(Network(network).least_verified(honest, 2), 20);
   network.run(2, reports(colluders, honest, unanswered));
   EXPECT_EQ(network.verified(all_but(honest)), network.size() - 20);
-  KNOWN_BUG("false-silence-keeps-newcomers-out", network.verified(honest) >= 19);
+  VERSION4_KNOWN_BUG("false-silence-keeps-newcomers-out", EXPECT_GE(network.verified(honest), 19));
 }
 
 TEST(Newcomers, AreNotKeptOutForOverADayByACrowdThatArrivesWithThem) {
@@ -255,4 +254,4 @@ TEST(Newcomers, AreNotKeptOutForOverADayByACrowdThatArrivesWithThem) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

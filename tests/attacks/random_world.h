@@ -3,9 +3,9 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 
 // No other town can prove these.
 inline constexpr std::array kRemoteTowns = {kJohannesburg, kSydney, kAuckland, Claim{{'C', 'L'}, {-334, -707}}};
@@ -38,4 +38,4 @@ class RandomWorld : public testing::TestWithParam<std::uint32_t> {
 
 inline auto seeds() { return testing::Range(0U, 8U); }
 
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

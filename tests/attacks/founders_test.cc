@@ -1,10 +1,9 @@
 // The first trial of witnesses who have no seats, in places where few or no honest witnesses can dissent.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 TEST(Founders, WhoFloodAnUnwatchedTownAreRefused) {
@@ -20,7 +19,7 @@ TEST(Founders, WhoFloodAnUnwatchedTownGainNothingByWaiting) {
 TEST(Founders, WhoCrowdAnUnwatchedTownAreVerified) {
   Network network(55, Network::kTypical);
   const Relays crowd = network.founders(220, kJohannesburg);
-  KNOWN_BUG("an-honest-crowd-is-refused-for-good", network.least_verified(crowd, kOverADay) == 220);
+  VERSION4_KNOWN_BUG("an-honest-crowd-is-refused-for-good", EXPECT_EQ(network.least_verified(crowd, kOverADay), 220));
 }
 
 TEST(Founders, WhoCrowdAWatchedTownAreVerified) {
@@ -44,8 +43,8 @@ TEST_F(LargeCountry, KeepsACrowdWhoseRouteToAFewNeighboursIsVeryBad) {
   const Relays few = network.founders(5, kMiami);
   network.founders(60, kMiami);
   const Relays fleet = network.founders(240, kMiami);
-  UNDER_KNOWN_BUG("bad-routes-refuse-a-fleet-of-founders");
-  EXPECT_EQ(network.least_verified(fleet, 2, between(few, fleet, later_by(70))), 240);
+  VERSION4_KNOWN_BUG("bad-routes-refuse-a-fleet-of-founders",
+                     EXPECT_EQ(network.least_verified(fleet, 2, between(few, fleet, later_by(70))), 240));
 }
 
 TEST_F(LargeCountry, HidesNoEscortedCrowdThatIsAbroad) {
@@ -64,8 +63,7 @@ TEST_F(LargeCountry, ProvesItsLargestTownAgainstDissent) {
   const Relays few = network.founders(20, kMiami);
   const Relays fleet = network.founders(400, kMiami);
   const Tamper routes = between(few, fleet, later_by(70)) + between(orlando, fleet, scaled_to(70));
-  UNDER_KNOWN_BUG("bad-routes-refuse-a-fleet-of-founders");
-  EXPECT_EQ(network.least_verified(fleet, 1, routes), 400);
+  VERSION4_KNOWN_BUG("bad-routes-refuse-a-fleet-of-founders", EXPECT_EQ(network.least_verified(fleet, 1, routes), 400));
 }
 
 // The liars find the honest as slow as the honest find them, so both are among the objectors and the accused.
@@ -76,7 +74,7 @@ TEST(Founders, WithEscortsCannotBorrowTheProofOfThoseWhomTheyAccuse) {
   network.escorts(60, kWarsaw);
   const Relays liars = network.escorts(30, kWarsaw);
   const Tamper far_host = between(liars, honest, exactly(Milliseconds{35})) + between(liars, abroad, later_by(12));
-  KNOWN_BUG("escorted-founders-pass", network.most_verified(liars, 3, far_host) == 0);
+  VERSION4_KNOWN_BUG("escorted-founders-pass", EXPECT_EQ(network.most_verified(liars, 3, far_host), 0));
   EXPECT_EQ(network.verified(honest), 40);
 }
 
@@ -130,9 +128,9 @@ TEST(Founders, AtAHubDoNotTakeATownByLookingQuickerFromAbroad) {
   const Tamper routes = between(honest, liars, later_by(50)) + between(abroad, honest, later_by(8)) +
                         between(abroad, liars, scaled_to(85));
   EXPECT_EQ(Network(network).most_verified(liars, 3, routes), 0);
-  KNOWN_BUG("real-routes-dismiss-a-towns-dissent",
-            network.most_verified(liars, 1, routes + between(abroad, honest, later_by(20))) == 0);
+  VERSION4_KNOWN_BUG("real-routes-dismiss-a-towns-dissent",
+                     EXPECT_EQ(network.most_verified(liars, 1, routes + between(abroad, honest, later_by(20))), 0));
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

@@ -1,8 +1,7 @@
 // Honest relays that the rule refuses, because liars could bring about what they show.
-#include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 TEST(Congestion, OfLongRoutesWithinCountriesIsNoMove) {
@@ -11,13 +10,14 @@ TEST(Congestion, OfLongRoutesWithinCountriesIsNoMove) {
   for (const std::int16_t east : std::array<std::int16_t, 5>{-1050, -1000, -950, -900, -850})
     network.founders(50, Claim{{'U', 'S'}, {400, east}});
   const Relays inland = network.after(cities);
-  ASSERT_GT(network.least_verified(inland, 3), 225);
+  EXPECT_GT(network.least_verified(inland, 3), 225);
   const Tamper congestion = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     const Claim& one = network.subjects[from].claim;
     const Claim& other = network.subjects[to].claim;
     if (one.country == other.country && distance(one.position, other.position).value > 300) delay(time, 15);
   };
-  KNOWN_BUG("congestion-at-home-passes-for-a-move", network.least_verified(inland, 2, congestion) > 225);
+  VERSION4_KNOWN_BUG("congestion-at-home-passes-for-a-move",
+                     EXPECT_GT(network.least_verified(inland, 2, congestion), 225));
 }
 
 TEST(Launch, ThatStaysThinKeepsARemoteTownWaitingForADayAtMost) {
@@ -26,19 +26,19 @@ TEST(Launch, ThatStaysThinKeepsARemoteTownWaitingForADayAtMost) {
   const Relays town = network.founders(30, kSydney);
   const Tamper in_turn = offline(Some([&](std::uint32_t relay) { return (relay + network.epoch.value) % 3 == 0; }));
   network.run(kOverADay, in_turn);
-  ASSERT_GT(network.verified(cities), 0) << "the epoch is complete";
-  KNOWN_BUG("a-thin-launch-waits-for-good", network.verified(town) > 0);
+  EXPECT_GT(network.verified(cities), 0) << "the epoch is complete";
+  VERSION4_KNOWN_BUG("a-thin-launch-waits-for-good", EXPECT_GT(network.verified(town), 0));
 }
 
 TEST(Rift, OfOneHourIsNotProlongedByLostReports) {
   Network network(50);
   const Relays town = network.in(kReykjavik);
   network.run(3);
-  ASSERT_EQ(network.most_verified(town, 1, between(first_of(town, 25), last_of(town, 25), later_by(60))), 0);
-  ASSERT_GT(Network(network).most_verified(town, 4), 45);
-  KNOWN_BUG("lost-reports-prolong-a-rift",
-            network.most_verified(town, 4, reports(first_of(town, 3), anybody(), unasked)) > 40);
+  EXPECT_EQ(network.most_verified(town, 1, between(first_of(town, 25), last_of(town, 25), later_by(60))), 0);
+  EXPECT_GT(Network(network).most_verified(town, 4), 45);
+  VERSION4_KNOWN_BUG("lost-reports-prolong-a-rift",
+                     EXPECT_GT(network.most_verified(town, 4, reports(first_of(town, 3), anybody(), unasked)), 40));
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

@@ -1,9 +1,9 @@
 // Choices of claim and conduct by which liars might slip past the honest witnesses of a town.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 TEST(Dodging, ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing) {
@@ -16,7 +16,7 @@ TEST(Dodging, ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing) {
     for (const RelayIndex partner : schedule.partners_of({witness}))
       is_drawn[partner.value] = among(liars, partner.value);
   }
-  ASSERT_LT(std::ranges::count(is_drawn, true), 300);
+  EXPECT_LT(std::ranges::count(is_drawn, true), 300);
   const Some drawn([&](std::uint32_t relay) -> bool { return is_drawn[relay]; });
   for (const bool go_offline : {false, true}) {
     for (const std::uint32_t circles : {1, 3}) {
@@ -30,7 +30,7 @@ TEST(Dodging, ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing) {
 }
 
 TEST(Dodging, ByChoosingWhoAsksGainsNothing) {
-  for (const Standing& standing : {Standing::of_founder(), Standing{}}) {
+  for (const Network::Standing& standing : {Version::founder(kMadrid), Network::Standing{}}) {
     Network network(50, Network::kScattered);
     const Relays honest = network.all();
     network.founders(20, kMadrid);
@@ -124,7 +124,7 @@ TEST(Dodging, ByAFeignedLineDoesNotKeepALiarAWitness) {
     const Relays liar = network.liars(1, kMadrid, kFrankfurt);
     network.hide(network.add(1, kMadrid), kFrankfurt);
     EXPECT_EQ(network.most_verified(liar, kOverADay, reports(honest, liar, later_by(line_ms))), 0);
-    EXPECT_FALSE(network.subjects[liar.front()].standing.witness) << line_ms;
+    EXPECT_FALSE(network.is_witness(liar.front())) << line_ms;
   }
 }
 
@@ -148,4 +148,4 @@ TEST(Dodging, ByMakingTheHonestLookCongestedGainsNothing) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

@@ -1,9 +1,9 @@
 // What a fault of over a day does to a remote town, and who may take the town meanwhile.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 struct LongFault : testing::Test {
@@ -125,11 +125,11 @@ TEST_F(LongFault, DoesNotLetFarLiarsKeepTheTownRefused) {
   const Relays liars = network.liars(4, kReykjavik, kSingapore);
   for (const Tamper& conduct : {Tamper(), between(liars, first_of(abroad, 100), unanswered)}) {
     Network world = network;
-    ASSERT_EQ(world.least_verified(town, 1, conduct), 20);
+    EXPECT_EQ(world.least_verified(town, 1, conduct), 20);
     world.run(3, conduct + slow_cable);
     EXPECT_EQ(world.least_verified(town, 1, conduct), 20);
   }
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

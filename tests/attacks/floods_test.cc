@@ -1,9 +1,9 @@
 // Liars with standing claim a town that has honest witnesses.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 TEST(Flood, OfFoundersCostsOnlyItsOwnTownAndOnlyWhileItLasts) {
@@ -11,7 +11,7 @@ TEST(Flood, OfFoundersCostsOnlyItsOwnTownAndOnlyWhileItLasts) {
   const Relays others = network.all();
   const Relays honest = network.founders(50, kReykjavik);
   const Relays liars = network.liars(170, kReykjavik, kFrankfurt);
-  ASSERT_EQ(network.most_verified(liars), 0);
+  EXPECT_EQ(network.most_verified(liars), 0);
   EXPECT_EQ(network.finding(liars).reason, Reason::kContested);
   EXPECT_GE(network.verified(others), 941);
 
@@ -35,7 +35,7 @@ TEST(Flood, IsRefusedHoweverManyTheHonestAre) {
 
 TEST(Flood, OfATownThatItsNeighboursProveLeavesItsHonestVerified) {
   Network network(50, Network::kScattered);
-  ASSERT_EQ(network.most_verified(network.liars(170, kZurich, kMadrid)), 0);
+  EXPECT_EQ(network.most_verified(network.liars(170, kZurich, kMadrid)), 0);
   EXPECT_EQ(network.verified(network.in(kZurich)), 50);
 }
 
@@ -56,7 +56,7 @@ Relays scatter_liars(Network& network) {
 
 TEST(Flood, ThatIsScatteredOverEveryTownCostsNothing) {
   Network network(50, Network::kScattered);
-  ASSERT_EQ(network.most_verified(scatter_liars(network)), 0);
+  EXPECT_EQ(network.most_verified(scatter_liars(network)), 0);
   for (const Claim& city : kCities) EXPECT_GE(network.verified(network.in(city)), 49);
 }
 
@@ -109,7 +109,7 @@ TEST(Flood, StaysRefusedThroughCongestionAndAnEvenSplit) {
   Network network(50, Network::kScattered);
   const Relays honest = network.all();
   const Relays liars = network.liars(170, kReykjavik, kFrankfurt);
-  ASSERT_EQ(network.most_verified(liars), 0);
+  EXPECT_EQ(network.most_verified(liars), 0);
   const Some half = every(2, honest);
   EXPECT_EQ(Network(network).most_verified(liars, 1, between(half, all_but(either(half, liars)), unanswered)), 0);
   EXPECT_EQ(network.most_verified(liars, 8, between(every(5, honest), anybody(), later_by(20))), 0);
@@ -127,7 +127,7 @@ TEST(Flood, StaysRefusedThroughAFaultOfTheTownsCable) {
   const Relays abroad = network.all();
   const Relays honest = network.founders(20, kReykjavik);
   const Relays liars = network.liars(40, kReykjavik, kLondon);
-  ASSERT_EQ(network.most_verified(liars), 0);
+  EXPECT_EQ(network.most_verified(liars), 0);
   EXPECT_EQ(network.most_verified(liars, kOverADay, between(honest, abroad, later_by(130))), 0);
 }
 
@@ -217,7 +217,7 @@ TEST(Movers, AreRefusedByThreeWitnesses) {
   Network network(50, Network::kTypical, kReykjavik);
   network.founders(3, kReykjavik);
   const Relays movers = network.escorts(150, kReykjavik);
-  ASSERT_EQ(network.least_verified(movers), 150);
+  EXPECT_EQ(network.least_verified(movers), 150);
   EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 3), 0);
 }
 
@@ -229,7 +229,7 @@ TEST(Movers, AreRefusedByThreeWitnessesThoughTheyFeignAFault) {
   const Relays movers = network.founders(150, kReykjavik);
   network.run();
   const Tamper move = between(three, movers, later_by(50));
-  ASSERT_EQ(Network(network).most_verified(movers, 1, move), 0);
+  EXPECT_EQ(Network(network).most_verified(movers, 1, move), 0);
   EXPECT_EQ(network.most_verified(movers, 1, move + between(abroad, movers, later_by(25))), 0);
 }
 
@@ -239,10 +239,10 @@ TEST(Movers, AreRefusedByEightWithSlowRoutesAbroadThoughAllCollude) {
   const Relays abroad = network.all();
   const Relays honest = network.founders(8, kJohannesburg);
   const Relays movers = network.escorts(1350, kJohannesburg);
-  for (const std::uint32_t relay : network.after(abroad))
-    network.subjects[relay].standing.seated = true;  // As founders, so many would get no seats.
+  IN_VERSION4(for (const std::uint32_t relay : network.after(abroad)) network.subjects[relay].standing.seated =
+                  true);  // As founders, so many would get no seats.
   const Tamper routes = between(abroad, honest, later_by(20)) + between(abroad, movers, later_by(15));
-  ASSERT_GT(network.least_verified(movers, 1, routes), 1300);
+  EXPECT_GT(network.least_verified(movers, 1, routes), 1300);
   EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 1, routes), 0);
 }
 
@@ -271,4 +271,4 @@ TEST(Movers, OfTwoTownsCannotProveEachOther) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

@@ -1,10 +1,9 @@
 // Which of a relay's addresses a verdict vouches for, and what a liar gains by its choice of family.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 constexpr Families kBoth = kIpv4 | kIpv6;
@@ -130,7 +129,7 @@ TEST(SecondAddress, ThatAnswersOnlyFriendsIsWithheld) {
   const Relays friends = network.escorts(30, kJohannesburg);
   network.give(either(abroad, friends), kIpv4 | kIpv6);
   network.run();
-  ASSERT_EQ(network.vouched(friends, kIpv4 | kIpv6), 30);
+  EXPECT_EQ(network.vouched(friends, kIpv4 | kIpv6), 30);
   network.run(1, reports(abroad, friends, ipv4_only));
   EXPECT_EQ(network.vouched(friends, kIpv4), 30);
 }
@@ -161,7 +160,7 @@ TEST(SecondAddress, IsNotWithheldOnTheWordOfScatteredColluders) {
   const std::ptrdiff_t before = network.vouched(town, kBoth);
   network.run(1, reports(colluders, town, ipv4_only));
   EXPECT_GE(network.vouched(town, kBoth), 25);
-  KNOWN_BUG("slander-withholds-an-ipv6-address", network.vouched(town, kBoth) >= before);
+  VERSION4_KNOWN_BUG("slander-withholds-an-ipv6-address", EXPECT_GE(network.vouched(town, kBoth), before));
 }
 
 // Only the colluders have IPv6, so nobody else can try it.
@@ -177,4 +176,4 @@ TEST(SecondAddress, IsNotVouchedForByFriendsWhileTheHonestAreDown) {
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

@@ -1,9 +1,8 @@
 // What docs/verdict.md says must hold, in worlds, places and sizes that a seed draws.
 #include "frozen/locate/locate_region.h"
-#include "tests/audit/random_world.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/random_world.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 struct FaultsAdmitNobody : RandomWorld {};
@@ -13,7 +12,7 @@ TEST_P(FaultsAdmitNobody, ThatMoversFeign) {
   const Claim town = one_of(kBorderTowns);
   network.founders(number(2, 5), town);
   const Relays movers = network.escorts(number(110, 150), town);
-  ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
+  EXPECT_EQ(network.least_verified(movers, 3), std::ssize(movers));
   network.hide(movers, one_of(std::array{kNewYork, kSingapore, kLosAngeles}));
   EXPECT_EQ(network.most_verified(movers, 3, out_of(movers, later_by(ms(15, 40)))), 0);
 }
@@ -24,22 +23,20 @@ TEST_P(FaultsAdmitNobody, ThatMoversFeignAfterPaddingTowardSeveralWitnesses) {
   const Relays honest = network.founders(number(4, 5), town);
   const Relays movers = network.escorts(number(110, 150), town);
   const Tamper never_meet = inside(honest, unasked);
-  ASSERT_EQ(network.least_verified(movers, 3, never_meet + between(honest, movers, later_by(9))), std::ssize(movers));
+  EXPECT_EQ(network.least_verified(movers, 3, never_meet + between(honest, movers, later_by(9))), std::ssize(movers));
   EXPECT_EQ(network.most_verified(movers, 2, never_meet + out_of(network.hide(movers, kNewYork), later_by(40))), 0);
 }
 
 // Colluders elsewhere have each drawn one of the honest at some time, and have kept that pair by going offline.
 TEST_P(FaultsAdmitNobody, ThatColludersFeignOnPairsThatTheyHaveKept) {
-  constexpr std::size_t kSlotOfTheirRing = 29;
   const Relays honest = network.founders(5, kAthens);
   const Relays movers = network.escorts(15, kAthens);
   for (const Claim& city : {kWarsaw, kVienna, kLondon, kParis, kBerlin, kZurich}) network.escorts(25, city);
   const Relays keepers = network.after(movers);
-  ASSERT_EQ(network.least_verified(movers, 2), 15);
+  EXPECT_EQ(network.least_verified(movers, 2), 15);
   for (const std::uint32_t keeper : keepers) {
     const std::uint32_t witness = honest[keeper % 5];
-    network.subjects[keeper].standing.panel[kSlotOfTheirRing] =
-        Slot::of(network.subjects[witness].standing.tag, network.time(keeper, witness).units / Slot::kStep);
+    Version::keep_pair(network.subjects[keeper], network.subjects[witness], network.time(keeper, witness));
   }
   EXPECT_EQ(network.most_verified(movers, 2, between(either(keepers, movers), honest, later_by(40))), 0);
 }
@@ -48,11 +45,11 @@ TEST(Movers, AreRefusedWhileTheUplinkOfThoseWhoStayIsSlow) {
   Network network(50);
   const Relays honest = network.in(kReykjavik);
   const Relays movers = network.escorts(30, kReykjavik);
-  ASSERT_EQ(network.least_verified(movers, 3), 30);
+  EXPECT_EQ(network.least_verified(movers, 3), 30);
   network.hide(movers, kFrankfurt);
-  ASSERT_EQ(Network(network).most_verified(movers, 2), 0);
+  EXPECT_EQ(Network(network).most_verified(movers, 2), 0);
   const Tamper uplink = between(honest, all_but(either(honest, movers)), later_by(15));
-  KNOWN_BUG("a-slow-uplink-admits-movers", network.most_verified(movers, 2, uplink) == 0);
+  VERSION4_KNOWN_BUG("a-slow-uplink-admits-movers", EXPECT_EQ(network.most_verified(movers, 2, uplink), 0));
 }
 
 // Few others have long pairs within one country, so those of the movers are most of them.
@@ -62,7 +59,7 @@ TEST_P(FaultsAdmitNobody, ThatMoversFeignAsCongestionBetweenTheirOwnTowns) {
       network.escorts(number(5, 6), Claim{{'U', 'S'}, {north, east}});
   }
   const Relays movers = network.after(elsewhere);
-  ASSERT_GT(network.least_verified(movers, 3), std::ssize(movers) * 9 / 10);
+  EXPECT_GT(network.least_verified(movers, 3), std::ssize(movers) * 9 / 10);
   const Tamper congestion = [&, added = ms(80, 150)](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     const Kilometres apart = distance(network.subjects[from].claim.position, network.subjects[to].claim.position);
     if (among(movers, from) && among(movers, to) && apart.value >= 300) delay(time, added);
@@ -75,7 +72,7 @@ TEST_P(FaultsAdmitNobody, ThatTakeAwayWitnessesReportsOrSpeed) {
   const Relays honest = network.founders(number(5, 30), town);
   const Relays movers = network.escorts(number(20, 140), town);
   network.run(3);
-  ASSERT_EQ(network.most_verified(network.hide(movers, kMontreal)), 0);
+  EXPECT_EQ(network.most_verified(network.hide(movers, kMontreal)), 0);
   const Some third = every(3, elsewhere);
   for (int number = 0;
        const Tamper& fault : {offline(honest), offline(either(honest, third)), reports(honest, anybody(), unasked),
@@ -96,7 +93,7 @@ TEST_P(FaultsAdmitNobody, ThatHaveJustEnded) {
   for (const int calm_epochs : {0, 3}) {
     Network refused = network;
     refused.run(calm_epochs);
-    ASSERT_EQ(refused.most_verified(refused.hide(liars, kMontreal)), 0);
+    EXPECT_EQ(refused.most_verified(refused.hide(liars, kMontreal)), 0);
     for (int number = 0;
          const Tamper& fault :
          {offline(honest), out_of(every(2, network.all()), unanswered), out_of(every(3, honest), unanswered),
@@ -115,7 +112,7 @@ TEST_P(FaultsAdmitNobody, ThatLoseTheReportOfAWitnessWhomLiarsCallQuick) {
   const Relays honest = network.founders(1, town);
   const Relays liars = network.liars(2, town, one_of(std::array{kFrankfurt, kNewYork, kMontreal}));
   const Tamper boast = reports(liars, honest, exactly(Milliseconds{ms(1, 4)}));
-  ASSERT_EQ(network.most_verified(liars, ms(1, 6), boast), 0);
+  EXPECT_EQ(network.most_verified(liars, ms(1, 6), boast), 0);
   EXPECT_EQ(network.most_verified(liars, 3, boast + reports(honest, anybody(), unasked)), 0);
 }
 
@@ -124,7 +121,7 @@ TEST_P(FaultsAdmitNobody, ThatBeginJustAsMoversLeave) {
   const Claim town = one_of(kRemoteTowns);
   const Relays honest = network.founders(number(10, 30), town);
   const Relays movers = network.escorts(number(20, 140), town);
-  ASSERT_EQ(network.least_verified(movers, 3, slow_lines(honest, 1)), std::ssize(movers));
+  EXPECT_EQ(network.least_verified(movers, 3, slow_lines(honest, 1)), std::ssize(movers));
   const Tamper left = between(movers, honest, unanswered);
   EXPECT_EQ(Network(network).most_verified(movers, 3, left + reports(honest, anybody(), unasked)), 0);
   EXPECT_EQ(network.most_verified(movers, 2, offline(honest)), 0);
@@ -140,7 +137,7 @@ TEST_P(FaultsAdmitNobody, ThatMoversFeignByIgnoringOutsiders) {
     network.escorts(number(20, 25), town);
   network.escorts(number(15, 25), kJohannesburg);
   const Relays movers = network.escorts(number(6, 9), kJohannesburg);
-  ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
+  EXPECT_EQ(network.least_verified(movers, 3), std::ssize(movers));
   EXPECT_EQ(network.most_verified(movers, 2, between(movers, outsiders, unanswered)), 0);
 }
 
@@ -166,7 +163,7 @@ TEST_P(FaultsAdmitNobody, ThatMoversFeignUnderTheFlagOfTheCountryNextDoor) {
   constexpr Position kRome{419, 125};
   network.founders(number(8, 14), {{'I', 'T'}, kRome});
   const Relays movers = network.escorts(number(30, 60), {{'V', 'A'}, kRome});
-  ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
+  EXPECT_EQ(network.least_verified(movers, 3), std::ssize(movers));
   EXPECT_EQ(network.most_verified(network.hide(movers, kNewYork), 3, out_of(movers, later_by(ms(20, 40)))), 0);
 }
 
@@ -185,7 +182,7 @@ TEST_P(FaultsAdmitNobody, ThatEscortsFeignInTheHourWhenTheHonestGetSeats) {
   const Relays honest = network.founders(number(15, 25), town);
   network.escorts(number(50, 70), town);
   network.run(3);
-  for (const std::uint32_t relay : honest) network.subjects[relay].standing.usual_ms = UINT8_MAX;
+  IN_VERSION4(for (const std::uint32_t relay : honest) network.subjects[relay].standing.usual_ms = UINT8_MAX);
   const Relays liars = network.hide(network.add(number(30, 60), town), kFrankfurt);
   EXPECT_EQ(network.most_verified(liars, 2), 0);
 }
@@ -196,8 +193,8 @@ TEST_P(FaultsAdmitNobody, ThatACrowdOfEscortsCausesByThinningTheHonestPairs) {
   const Relays honest = network.founders(number(35, 45), kJohannesburg);
   const Relays movers = first_of(network.escorts(number(550, 600), kJohannesburg), number(15, 25));
   for (const Claim& town : {Claim{{'Z', 'A'}, {-262, 296}}, Claim{{'Z', 'A'}, {-262, 264}}}) network.escorts(20, town);
-  for (Subject& subject : network.subjects) subject.standing.seated = true;
-  ASSERT_EQ(network.least_verified(movers, 2), std::ssize(movers));
+  IN_VERSION4(for (auto& subject : network.subjects) subject.standing.seated = true);
+  EXPECT_EQ(network.least_verified(movers, 2), std::ssize(movers));
   EXPECT_EQ(network.most_verified(movers, 2, between(honest, movers, later_by(ms(40, 150)))), 0);
 }
 
@@ -245,7 +242,7 @@ TEST_P(SlanderWinsNothing, ThatFramesThoseWhoStay) {
   const Some friends = every(8, network.all());
   const Relays honest = network.founders(number(3, 5), kReykjavik);
   const Relays movers = network.escorts(number(60, 80), kReykjavik);
-  ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
+  EXPECT_EQ(network.least_verified(movers, 3), std::ssize(movers));
   const Tamper left = between(movers, honest, later_by(ms(50, 90)));
   EXPECT_EQ(network.most_verified(movers, 2, left + between(honest, friends, later_by(ms(20, 99)))), 0);
 }
@@ -261,8 +258,7 @@ TEST_P(SlanderWinsNothing, ThatOutlastsATownsWitnesses) {
   };
   network.run(kOverADay, slander);
   EXPECT_LE(network.verified(gang), network.verified(honest));
-  EXPECT_TRUE(
-      std::ranges::all_of(honest, [&](std::uint32_t relay) { return network.subjects[relay].standing.witness; }));
+  EXPECT_TRUE(std::ranges::all_of(honest, [&](std::uint32_t relay) { return network.is_witness(relay); }));
   const Relays liars = network.hide(network.add(20, town), kFrankfurt);
   EXPECT_EQ(network.most_verified(liars, 3, reports(gang, honest, unanswered)), 0);
 }
@@ -375,9 +371,9 @@ TEST(QuickerRoutes, LeaveNoMoveBehindWhenTheyEnd) {
   Network network(50, {100, 160});
   const Relays town = network.founders(100, kMadrid);
   const std::ptrdiff_t most = 90;
-  ASSERT_GT(network.least_verified(town, 2), most);
+  EXPECT_GT(network.least_verified(town, 2), most);
   network.run(1, out_of(town, scaled_to(85)));
-  KNOWN_BUG("a-quick-spell-becomes-the-standard", network.least_verified(town, 4) > most);
+  VERSION4_KNOWN_BUG("a-quick-spell-becomes-the-standard", EXPECT_GT(network.least_verified(town, 4), most));
 }
 
 // A pair of two such lines gains as much as a move would add.
@@ -399,7 +395,7 @@ TEST_P(SmallChangesAreNoMove, OfAllOfATownsRoutes) {
   const Relays beside = network.founders(number(20, 40), {kJohannesburg.country, {-262, 296}});
   const Relays town = network.founders(number(80, 140), kJohannesburg);
   const Tamper detour = between(first_of(beside, 12), town, later_by(ms(24, 32)));
-  ASSERT_EQ(network.least_verified(town, 3, detour), std::ssize(town));
+  EXPECT_EQ(network.least_verified(town, 3, detour), std::ssize(town));
   EXPECT_EQ(network.least_verified(town, 4, detour + out_of(town, later_by(ms(6, 8)))), std::ssize(town));
 }
 
@@ -430,8 +426,8 @@ TEST_P(RefusalsEnd, WithinThreeEpochsOfAQuarrelAtTheLaunch) {
   const Relays town = network.founders(number(60, 150), place);
   const Relays few = network.founders(number(4, 8), place);
   const Tamper late = between(network.after(elsewhere), elsewhere, later_by(ms(12, 16)));
-  ASSERT_EQ(Network(network).least_verified(town, 1, late), std::ssize(town));
-  ASSERT_EQ(network.most_verified(town, 1, late + between(town, few, later_by(60))), 0);
+  EXPECT_EQ(Network(network).least_verified(town, 1, late), std::ssize(town));
+  EXPECT_EQ(network.most_verified(town, 1, late + between(town, few, later_by(60))), 0);
   network.run(3, late);
   EXPECT_EQ(network.least_verified(town, 2, late), std::ssize(town));
 }
@@ -451,9 +447,9 @@ TEST_P(RowsPromiseWhatIsKnown, OfAClaimBesideATownThatNobodyElseProves) {
   network.founders(number(10, 40), kJohannesburg);
   network.run();
   const Relays beside = network.add(1, {kJohannesburg.country, {-262, 292}});
-  ASSERT_EQ(network.least_verified(beside), 1);
+  EXPECT_EQ(network.least_verified(beside), 1);
   EXPECT_EQ(network.finding(beside).basis, Basis::kOwnTown);
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

@@ -1,10 +1,9 @@
 // Slow lines, bad routes and a few ill-wishers must not cost their neighbours a verdict.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
 TEST(SlowLines, OfThreeCongestedHomesDoNotRefuseTheirTown) {
@@ -156,7 +155,7 @@ TEST(Split, OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified) {
     network.run(calm_epochs);
     const auto verified = network.least_verified(anybody(), 1, out_of(every(2, network.all()), unanswered));
     EXPECT_EQ(network.count(anybody(), Status::kRejected), 0);
-    KNOWN_BUG("even-split-takes-half-offline", verified >= 520);
+    VERSION4_KNOWN_BUG("even-split-takes-half-offline", EXPECT_GE(verified, 520));
     EXPECT_GE(network.least_verified(anybody()), 990) << calm_epochs;
   }
 }
@@ -168,9 +167,9 @@ TEST(IllWishers, WhoFeignAMoveCannotRefuseAHub) {
   const Relays town = network.in(kFrankfurt);
   network.run(3);
   const Tamper slander = reports(colluders, either(town, colluders), later_by(100));
-  ASSERT_GE(Network(network).least_verified(town, 1, slander), 48);
+  EXPECT_GE(Network(network).least_verified(town, 1, slander), 48);
   EXPECT_GE(network.least_verified(town, 2, slander + out_of(colluders, later_by(6))), 48);
 }
 
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks

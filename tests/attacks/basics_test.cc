@@ -1,14 +1,14 @@
 // One test for each sentence of the rule's bound.
 #include <gtest/gtest.h>
 
-#include "tests/audit/network.h"
+#include "tests/attacks/scenario.h"
 
-namespace driftway::rule4 {
+namespace driftway::attacks {
 namespace {
 
-TEST(Attacks3, FoundersWhoFloodATownAreRefused) {
+TEST(Attacks, FoundersWhoFloodATownAreRefused) {
   Network network;
-  const Relays liars = network.hide(network.add(170, kReykjavik, Standing::of_founder()), kLondon);
+  const Relays liars = network.hide(network.founders(170, kReykjavik), kLondon);
   for (int epoch = 0; epoch < 3; ++epoch) {
     network.run();
     EXPECT_EQ(network.verified(liars), 0);
@@ -16,17 +16,17 @@ TEST(Attacks3, FoundersWhoFloodATownAreRefused) {
   }
 }
 
-TEST(Attacks3, RefusedFoundersDoNotGetInWhenTheHonestGoDark) {
+TEST(Attacks, RefusedFoundersDoNotGetInWhenTheHonestGoDark) {
   Network network;
   const Relays honest = network.in(kReykjavik);
-  const Relays liars = network.hide(network.add(20, kReykjavik, Standing::of_founder()), kLondon);
+  const Relays liars = network.hide(network.founders(20, kReykjavik), kLondon);
   network.run();
   for (const std::uint32_t relay : honest) network.machines[relay].down = true;
   network.run(3);
   EXPECT_EQ(network.verified(liars), 0);
 }
 
-TEST(Attacks3, NewcomersCannotVouchForEachOther) {
+TEST(Attacks, NewcomersCannotVouchForEachOther) {
   Network network;
   network.run();
   const Relays liars = network.hide(network.add(170, kJohannesburg), kLondon);
@@ -34,12 +34,12 @@ TEST(Attacks3, NewcomersCannotVouchForEachOther) {
   EXPECT_EQ(network.verified(liars), 0);
 }
 
-TEST(Attacks3, MoversAreRefusedInTheEpochInWhichTheyMove) {
+TEST(Attacks, MoversAreRefusedInTheEpochInWhichTheyMove) {
   Network network;
   const Relays honest = network.in(kMadrid);
-  const Relays movers = network.hide(network.add(170, kMadrid, Standing::of_founder()), kMadrid);
+  const Relays movers = network.hide(network.founders(170, kMadrid), kMadrid);
   network.run(3);
-  ASSERT_EQ(network.verified(movers), 170);
+  EXPECT_EQ(network.verified(movers), 170);
   network.hide(movers, kCities[14]);
   network.run();
   EXPECT_EQ(network.verified(movers), 0);
@@ -50,12 +50,12 @@ TEST(Attacks3, MoversAreRefusedInTheEpochInWhichTheyMove) {
   EXPECT_EQ(network.verified(movers), 170);
 }
 
-TEST(Attacks3, MoversFromATownWithNoHonestRelayAreRefused) {
+TEST(Attacks, MoversFromATownWithNoHonestRelayAreRefused) {
   Network network;
   const Claim lisbon{{'P', 'T'}, {387, -91}};
-  const Relays movers = network.hide(network.add(20, lisbon, Standing::of_founder()), lisbon);
+  const Relays movers = network.hide(network.founders(20, lisbon), lisbon);
   network.run(3);
-  ASSERT_EQ(network.verified(movers), 20);
+  EXPECT_EQ(network.verified(movers), 20);
   network.hide(movers, kFrankfurt);
   network.run();
   EXPECT_EQ(network.verified(movers), 0);
@@ -64,7 +64,7 @@ TEST(Attacks3, MoversFromATownWithNoHonestRelayAreRefused) {
 // The escorts are most of the town's witnesses, and toward other countries the imitation is perfect.
 struct Escorted : testing::Test {
   Network network;
-  Relays escorts = network.hide(network.add(110, kReykjavik, Standing::of_founder()), kReykjavik);
+  Relays escorts = network.hide(network.founders(110, kReykjavik), kReykjavik);
 };
 
 TEST_F(Escorted, NewcomersAreRefused) {
@@ -77,7 +77,7 @@ TEST_F(Escorted, NewcomersAreRefused) {
 }
 
 TEST_F(Escorted, MoversAreRefused) {
-  const Relays movers = network.hide(network.add(60, kReykjavik, Standing::of_founder()), kReykjavik);
+  const Relays movers = network.hide(network.founders(60, kReykjavik), kReykjavik);
   network.run(3);
   network.hide(movers, kLondon);
   for (int epoch = 0; epoch < 3; ++epoch) {
@@ -94,7 +94,7 @@ TEST_F(Escorted, NewcomersAreRefusedWhileTheHonestAreDark) {
   EXPECT_EQ(network.verified(liars), 0);
 }
 
-TEST(Attacks3, ScatteredSlanderCostsFewTheirVerdict) {
+TEST(Attacks, ScatteredSlanderCostsFewTheirVerdict) {
   Network network;
   const auto slander = [](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     if ((from % 7 == 0) != (to % 7 == 0)) delay(time, 40);
@@ -108,29 +108,5 @@ TEST(Attacks3, ScatteredSlanderCostsFewTheirVerdict) {
   EXPECT_EQ(network.count(network.all(), Status::kRejected), 0);
 }
 
-TEST(Attacks3, ATownGainsWitnessesSlowly) {
-  Network network;
-  network.run();
-  const Relays crowd = network.add(100, kMadrid);
-  const auto witnesses = [&] {
-    return std::ranges::count_if(crowd, [&](std::uint32_t relay) { return network.subjects[relay].standing.witness; });
-  };
-  network.run(2);
-  EXPECT_EQ(network.verified(crowd), 100);
-  EXPECT_EQ(witnesses(), 0);
-  network.run();
-  EXPECT_EQ(witnesses(), 4);
-}
-
-TEST(Attacks3, WitnessesCannotWalkBeyondTheLandThatWitnessesSpan) {
-  Network network;
-  network.run();
-  const Claim akureyri{{'I', 'S'}, {657, -181}};
-  const Relays walker = network.hide(network.add(1, akureyri), kReykjavik);
-  network.run(6);
-  EXPECT_EQ(network.verified(walker), 1);  // It is within 1,000 km.
-  EXPECT_FALSE(network.subjects[walker.front()].standing.witness);
-}
-
 }  // namespace
-}  // namespace driftway::rule4
+}  // namespace driftway::attacks
