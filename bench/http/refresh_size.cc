@@ -202,7 +202,8 @@ class Clients {
     };
     const WallTime now = table_.closed_at + std::chrono::minutes{30};
     const auto before = totals();
-    const double cpu_ms = cpu_ms_of([&] { client::refresh(client, source_, *make_http_transport(), now); });
+    const double cpu_ms =
+        cpu_ms_of([&] { client::refresh(client, source_, *make_http_transport(Egress::of_environment()), now); });
     require(encode(client.verdict(now)) == encode(table_), "a client ended with another table");
     const auto after = totals();
     return {static_cast<double>(after.first - before.first), static_cast<double>(after.second - before.second), cpu_ms};

@@ -17,7 +17,7 @@ constexpr Milliseconds kBetweenLooks{500};
 std::optional<Verdict> valid_verdict_at(const std::string& url, const std::filesystem::path& genesis) {
   auto client = client::Client::open(bytes_of(read_file(genesis)));
   const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());
-  client::refresh(client, std::span(&url, 1), *make_http_transport(), now);
+  client::refresh(client, std::span(&url, 1), *make_http_transport(Egress::of_environment()), now);
   return client.statement() == nullptr ? std::nullopt : std::optional(client.verdict(now));
 }
 

@@ -77,7 +77,7 @@ void prepare(const PrepareOptions& options) {
 void sign_reports(const std::filesystem::path& home, const std::string& url, Epoch epoch) {
   const Plan plan = read_plan(home / "plan.json");
   const std::shared_ptr<const Network> network = read_genesis_file(home / "genesis");
-  const RemoteArchive archive(url, network->genesis.term_epochs);
+  const RemoteArchive archive(Egress::of_environment(), url, network->genesis.term_epochs);
   const std::optional<State> before = archive.load<State>(Table::kState, epoch - 1);
   if (!before) throw Error("{} does not keep the state of epoch {}", url, epoch.value - 1);
   const Context context(network, replay(Context(network, *before), load_record(archive, epoch - 1)).next);

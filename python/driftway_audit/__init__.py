@@ -197,6 +197,7 @@ class Follower(_Owner):
         no_state: bool = False,
         sources: str | Iterable[str] | None = None,
         proxy: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
         timeout: int | None = None,
         diagnostics: bool = False,
     ) -> None:
@@ -208,6 +209,7 @@ class Follower(_Owner):
             ("no_state", no_state),
             *(("from", source) for source in named),
             ("proxy", proxy),
+            ("ca_file", ca_file),
             ("timeout", timeout),
             ("diagnostics", diagnostics),
         )

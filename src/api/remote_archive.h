@@ -14,8 +14,8 @@ std::string download_newest(HttpClient& node, std::string_view file, const clien
 // Another node's sealed epochs, over HTTP. Nothing that it returns has been checked. For one thread.
 class RemoteArchive final : public Archive {
  public:
-  RemoteArchive(Url url, std::uint32_t term_epochs)
-      : url_(std::move(url)), node_(url_, kDefaultSourcePatience, WhenBusy::kWait), term_epochs_(term_epochs) {}
+  RemoteArchive(const Egress& egress, Url url, std::uint32_t term_epochs, WhenBusy when_busy = WhenBusy::kWait)
+      : url_(std::move(url)), node_(egress, url_, kDefaultSourcePatience, when_busy), term_epochs_(term_epochs) {}
 
   std::optional<Bytes> get(const Key& key) const override;
   // As download_newest finds it. Throws Error if it has none.

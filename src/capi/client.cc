@@ -12,7 +12,7 @@ struct driftway_client {  // NOLINT(readability-identifier-naming): named by the
   std::optional<client::Client> loaded;
   std::string error;
   Bytes saved;
-  std::string proxy;
+  EgressOptions egress;
   std::optional<Verdict> diagnostics;  // Until the next load or refresh.
 };
 
@@ -34,9 +34,10 @@ WallTime time_of(std::int64_t seconds) {
   return WallTime{Seconds{seconds}};
 }
 
-std::unique_ptr<client::Transport> transport_of(const driftway_client& handle, driftway_download download, void* user) {
-  return download == nullptr ? make_http_transport(kDefaultSourcePatience, handle.proxy)
-                             : transport_over(download, user);
+std::unique_ptr<client::Transport> transport_of(const driftway_client& handle, const std::vector<Url>& named,
+                                                driftway_download download, void* user) {
+  if (download != nullptr) return transport_over(download, user);
+  return make_http_transport(failing_as(Cause::kBadArgument, [&] { return Egress(handle.egress, named); }));
 }
 
 client::Client opened(driftway_bytes bytes) {
@@ -49,7 +50,9 @@ int refresh_client(driftway_client* handle, From from, driftway_download downloa
   return guarded(handle, [&] {
     handle->diagnostics.reset();
     auto sources = from();
-    const auto transport = transport_of(*handle, download, user);
+    std::vector<Url> named;
+    if constexpr (std::ranges::range<decltype(sources)>) named.assign(sources.begin(), sources.end());
+    const auto transport = transport_of(*handle, named, download, user);
     const SteadyTime began_at = transport->now();
     const auto problems = client::refresh(loaded(handle), sources, *transport, time_of(now));
     try {
@@ -125,8 +128,9 @@ int driftway_refresh_from_mirrors(driftway_client* client, driftway_download dow
 int driftway_add_diagnostics(driftway_client* client, const char* const* sources, size_t source_count,
                              driftway_download download, void* user) {
   return guarded(client, [&] {
-    client->diagnostics = client::download_diagnostics(loaded(client), {sources, sources + source_count},
-                                                       *transport_of(*client, download, user));
+    client->diagnostics =
+        client::download_diagnostics(loaded(client), {sources, sources + source_count},
+                                     *transport_of(*client, {sources, sources + source_count}, download, user));
   });
 }
 
@@ -141,7 +145,14 @@ int driftway_set_proxy(driftway_client* client, const char* proxy) {
   return guarded(client, [&] {
     if (proxy != nullptr && *proxy == '\0')
       throw Failure(Cause::kBadArgument, "the proxy is empty: pass NULL for none");
-    client->proxy = proxy == nullptr ? "" : proxy;
+    client->egress.proxy = proxy == nullptr ? "" : proxy;
+  });
+}
+
+int driftway_set_ca_file(driftway_client* client, const char* path) {
+  return guarded(client, [&] {
+    if (path != nullptr && *path == '\0') throw Failure(Cause::kBadArgument, "the path is empty: pass NULL for none");
+    client->egress.ca_file = path == nullptr ? "" : path;
   });
 }
 

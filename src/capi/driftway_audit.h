@@ -116,6 +116,7 @@ const char* driftway_last_error(void);
  *   no_state     A switch: keep nothing on disk.
  *   from         A source to ask in place of the network's mirrors. It may be repeated.
  *   proxy        As for driftway_set_proxy.
+ *   ca_file      As for driftway_set_ca_file.
  *   timeout      Seconds that a source may stall, 20 by default. A whole refresh may take twelve times that,
  *                or up to sixty if mirrors fill a slow line with junk.
  *   diagnostics  A switch: download the full verdict too, with scores and positions.
@@ -202,9 +203,12 @@ int driftway_add_diagnostics(driftway_client* client, const char* const* sources
 int driftway_next_refresh(driftway_client* client, int64_t now, int64_t* when);
 
 /* Sends all of the library's HTTP through a proxy, such as "socks5h://127.0.0.1:9050", and never around it.
- * With NULL, as at first, the environment's http_proxy, https_proxy, all_proxy and no_proxy apply, except to a source
- * on loopback, which then may not redirect. */
+ * With NULL, as at first, a proxy variable for any scheme and in any case does the same, except for loopback and the
+ * hosts in no_proxy. With neither, a call that has an .onion among its sources fails, and sends nothing. */
 int driftway_set_proxy(driftway_client* client, const char* proxy);
+
+/* A PEM file of the certificate authorities for HTTPS. With NULL, as at first, it is SSL_CERT_FILE or the system's. */
+int driftway_set_ca_file(driftway_client* client, const char* path);
 
 /* These fail if the verdict has expired. `filter` may be NULL. */
 int driftway_summarize(driftway_client* client, int64_t now, driftway_summary* summary);

@@ -49,7 +49,7 @@ std::filesystem::path path_of(std::string_view text) {
 
 client::SessionOptions session_of(std::span<const driftway_setting> settings, driftway_download download, void* user) {
   client::SessionOptions options;
-  std::string proxy;
+  EgressOptions chosen;
   Seconds patience = kDefaultSourcePatience;
   for_each_setting(settings, [&](std::string_view name, std::string_view value) {
     if (name == "checkpoint") {
@@ -60,9 +60,9 @@ client::SessionOptions session_of(std::span<const driftway_setting> settings, dr
       options.keeps_default_state = !client::flag_value(value);
     } else if (name == "from") {
       options.sources.emplace_back(value);
-    } else if (name == "proxy") {
+    } else if (name == "proxy" || name == "ca_file") {
       require(download == nullptr, "it has no effect on the caller's own downloads");
-      proxy = value;
+      name == "proxy" ? chosen.proxy = value : chosen.ca_file = path_of(value);
     } else if (name == "timeout") {
       patience = Seconds{client::number_value(value, 1, kLongestSourcePatience.count())};
     } else if (name == "diagnostics") {
@@ -72,11 +72,16 @@ client::SessionOptions session_of(std::span<const driftway_setting> settings, dr
     }
     require(options.keeps_default_state || options.state.empty(), "state and no_state exclude each other");
   });
-  if (download == nullptr) prepare_http_for_exit();
-  options.new_transport = [=](std::stop_token stop) {
-    return download == nullptr ? make_http_transport(patience, proxy, std::move(stop))
-                               : transport_over(download, user, patience, std::move(stop));
-  };
+  if (download != nullptr) {
+    options.new_transport = [=](std::stop_token stop) {
+      return transport_over(download, user, patience, std::move(stop));
+    };
+    return options;
+  }
+  const Egress egress =
+      failing_as(Cause::kBadArgument, [&] { return Egress(chosen, {options.sources.begin(), options.sources.end()}); });
+  prepare_http_for_exit();
+  options.new_transport = [=](std::stop_token stop) { return make_http_transport(egress, patience, std::move(stop)); };
   return options;
 }
 

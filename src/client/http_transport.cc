@@ -94,11 +94,11 @@ client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) 
 
 class HttpTransport : public client::Transport {
  public:
-  HttpTransport(Milliseconds patience, std::string proxy, std::stop_token stop, std::string own_address)
-      : patience_(patience), proxy_(std::move(proxy)), own_address_(std::move(own_address)), stop_(std::move(stop)) {}
+  HttpTransport(Egress egress, Milliseconds patience, std::stop_token stop, std::string own_address)
+      : egress_(std::move(egress)), patience_(patience), own_address_(std::move(own_address)), stop_(std::move(stop)) {}
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
-    HttpTransfer& transfer = transfers_.try_emplace(id, patience_, proxy_).first->second;
+    HttpTransfer& transfer = transfers_.try_emplace(id, egress_, patience_).first->second;
     if (!own_address_.empty()) curl_easy_setopt(transfer.handle(), CURLOPT_INTERFACE, ("host!" + own_address_).c_str());
     transfer.check_growth_by([this](std::size_t bytes) {
       std::size_t of_all = 0;
@@ -135,7 +135,10 @@ class HttpTransport : public client::Transport {
       if (const CURLMcode failure = curl_multi_perform(multi_.get(), &count); failure != CURLM_OK) {
         throw Error("cannot download: {}", curl_multi_strerror(failure));
       }
-      if (const CURLMsg* done = curl_multi_info_read(multi_.get(), &count)) return finish(*done);
+      if (const CURLMsg* done = curl_multi_info_read(multi_.get(), &count)) {
+        if (auto reply = finish(*done)) return reply;
+        continue;
+      }
       const Milliseconds left = until - now();
       if (left <= Milliseconds{}) return std::nullopt;
       curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(std::min(left, kLongestPoll).count()), nullptr);
@@ -143,21 +146,27 @@ class HttpTransport : public client::Transport {
   }
 
   SteadyTime now() const override { return std::chrono::floor<Milliseconds>(HttpTransfer::Clock::now()); }
-  Milliseconds usual_wait() const override { return proxy_.empty() ? kUsualDirectWait : kUsualProxyWait; }
+  Milliseconds usual_wait() const override { return egress_.has_proxy() ? kUsualProxyWait : kUsualDirectWait; }
   Milliseconds patience() const override { return patience_; }
 
  private:
-  client::Reply finish(const CURLMsg& done) {
+  // Empty if the download has begun again.
+  std::optional<client::Reply> finish(const CURLMsg& done) {
     auto& [id, transfer] =
         *std::ranges::find(transfers_, done.easy_handle, [](const auto& each) { return each.second.handle(); });
+    if (transfer.turns_to_tunnel(done.data.result)) {
+      curl_multi_remove_handle(multi_.get(), transfer.handle());
+      curl_multi_add_handle(multi_.get(), transfer.handle());
+      return std::nullopt;
+    }
     client::Reply reply = reply_of(id, transfer, done.data.result);
     reply.bytes_received = bytes_received(id);
     cancel(reply.id);
     return reply;
   }
 
+  Egress egress_;
   Milliseconds patience_;
-  std::string proxy_;
   std::string own_address_;
   std::stop_token stop_;
   CurlUse use_;
@@ -168,9 +177,9 @@ class HttpTransport : public client::Transport {
 
 }  // namespace
 
-std::unique_ptr<client::Transport> make_http_transport(Milliseconds patience, std::string proxy, std::stop_token stop,
+std::unique_ptr<client::Transport> make_http_transport(Egress egress, Milliseconds patience, std::stop_token stop,
                                                        std::string own_address) {
-  return std::make_unique<HttpTransport>(patience, std::move(proxy), std::move(stop), std::move(own_address));
+  return std::make_unique<HttpTransport>(std::move(egress), patience, std::move(stop), std::move(own_address));
 }
 
 void prepare_http_for_exit() { CurlUse::prepare(); }

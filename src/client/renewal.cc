@@ -23,12 +23,12 @@ std::string_view domain_of(std::string_view host) {
 // The hosts whose word counts.
 class Vouchers {
  public:
-  explicit Vouchers(const std::string& proxy) : route_(proxy.empty() ? "" : proxy_url(proxy)) {}
+  explicit Vouchers(const Egress& egress) : egress_(egress) {}
 
   // `senders` gave the files that `node` was asked for.
   void add(const Url& node, std::span<const Sender> senders) {
     const std::string& host = senders.front().host;
-    const bool is_own = route_.empty() && names_loopback(node.with_secret());
+    const bool is_own = egress_.way_to(node).proxy.url.empty() && names_loopback(node.with_secret());
     if (!is_own && (!is_authenticated(node) || std::ranges::count(hosts_, domain_of(host), domain_of) != 0)) return;
     for (const Sender& sender : senders) {
       if (sender.host != host || (!is_own && addresses_.contains(sender.address))) return;
@@ -47,24 +47,25 @@ class Vouchers {
  private:
   // Only Tor proves an .onion name. Any other proxy hands it to a resolver, whose answer proves nothing.
   bool is_authenticated(const Url& node) const {
-    return scheme_of(node.with_secret()) == "https" || (is_socks(route_) && names_onion(node.with_secret()));
+    return scheme_of(node.with_secret()) == "https" ||
+           (egress_.way_to(node).proxy.is_socks() && names_onion(node.with_secret()));
   }
 
-  std::string route_;
+  const Egress& egress_;
   std::vector<std::string> hosts_;
   std::set<std::string> addresses_;
   bool has_own_ = false;
 };
 
 // Before any is asked: whether they would suffice if each answered by itself.
-void check_may_vouch(std::span<const Url> nodes, const std::string& proxy) {
-  Vouchers named(proxy);
+void check_may_vouch(std::span<const Url> nodes, const Egress& egress) {
+  Vouchers named(egress);
   for (const Url& node : nodes) named.add(node, std::array{Sender{.host = host_of(node.with_secret())}});
   if (named.suffice()) return;
   throw Error(
       "the starting committee is over {} days old, so a stranger with its keys could forge every later one. Name your "
       "own node, on loopback and with no proxy, or at least {} nodes of different operators, at https URLs, or at "
-      ".onion ones with Tor's socks5h:// address as --proxy (found {})",
+      ".onion ones with Tor's SOCKS port as the proxy (found {})",
       kLongestTrust.count(), kLeastVouchingHosts, named.hosts().size());
 }
 
@@ -157,11 +158,11 @@ void check_against_old_mirrors(const Checkpoint& start, const Shown& vouched, Tr
 
 }  // namespace
 
-Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& transport, const std::string& proxy,
+Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& transport, const Egress& egress,
                 WallTime now) {
   if (nodes.empty()) throw Error("no node is named");
-  if (start.is_too_old(now)) check_may_vouch(nodes, proxy);
-  Vouchers vouchers(proxy);
+  if (start.is_too_old(now)) check_may_vouch(nodes, egress);
+  Vouchers vouchers(egress);
   const Shown vouched = shown_by(nodes.front(), start, transport, now, vouchers);
   Checkpoint first = vouched.current;
   std::optional<Checkpoint> outgoing = vouched.outgoing;

@@ -133,14 +133,14 @@ void DirectoryWatch::read(WallTime now) {
   }
 }
 
-bool DirectoryWatch::keep_up_cheaply(WallTime now, const std::stop_token& stop) {
+bool DirectoryWatch::keep_up_cheaply(const Egress& egress, WallTime now, const std::stop_token& stop) {
   if (kept_start_.empty()) return false;
-  const std::string start = download_start(feed_.url, kept_start_.size(), feed_.download_mbit, stop);
+  const std::string start = download_start(egress, feed_.url, kept_start_.size(), feed_.download_mbit, stop);
   if (start.starts_with(kept_start_)) return true;
   try {
     const std::string last = read_file(feed_.spare);
     const std::string patch =
-        download_start(patch_url(feed_.url.with_secret()), last.size(), feed_.download_mbit, stop);
+        download_start(egress, patch_url(feed_.url.with_secret()), last.size(), feed_.download_mbit, stop);
     take(text_of(apply_patch(bytes_of(patch), bytes_of(last), 2 * last.size())), feed_.url.shown(), now);
   } catch (const Error&) {
     return false;  // The server has no patch, or this node has missed an edition.
@@ -151,11 +151,12 @@ bool DirectoryWatch::keep_up_cheaply(WallTime now, const std::stop_token& stop) 
 void DirectoryWatch::download(Now now, const std::stop_token& stop) {
   bool has_answered = false;
   try {
+    const Egress egress = Egress::of_environment({feed_.url});
     // Nothing is probed before there is a directory.
     const std::uint32_t mbit = directory_ ? feed_.download_mbit : 0;
-    const auto text = keep_up_cheaply(now.wall, stop)
+    const auto text = keep_up_cheaply(egress, now.wall, stop)
                           ? std::nullopt
-                          : std::optional(download_start(feed_.url, kWholeFile, mbit, stop));
+                          : std::optional(download_start(egress, feed_.url, kWholeFile, mbit, stop));
     has_answered = has_ever_answered_ = true;
     answered_at_ = now.steady;
     if (text) take(*text, feed_.url.shown(), now.wall);

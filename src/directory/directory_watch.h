@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 #include "directory/directory_file.h"
-#include "http/client/url.h"
+#include "http/client/egress.h"
 
 namespace driftway {
 
@@ -47,7 +47,8 @@ class DirectoryWatch {
   Stamp stamp() const;
   void take_spare();
   void read(WallTime now);
-  bool keep_up_cheaply(WallTime now, const std::stop_token& stop);  // False if it takes the whole file.
+  bool keep_up_cheaply(const Egress& egress, WallTime now,
+                       const std::stop_token& stop);  // False if it takes the whole file.
   void download(Now now, const std::stop_token& stop);
   void take(std::string_view text, const std::string& name, WallTime now);
 

@@ -17,7 +17,7 @@ TEST(RemoteArchiveTest, ReadsAnotherNodesLog) {
   const Endpoint endpoint = unused_endpoint();
   const HttpServer server({endpoint}, [&](const HttpRequest& request) { return api.answer(request); });
 
-  const RemoteArchive remote("http://" + to_string(endpoint) + "/", 2);
+  const RemoteArchive remote(Egress::of_environment(), "http://" + to_string(endpoint) + "/", 2);
   EXPECT_EQ(remote.last_complete(), Epoch{70});
   EXPECT_EQ(remote.get({Table::kBlock, {3}}), log.archive.get({Table::kBlock, {3}}));
   EXPECT_EQ(remote.get({Table::kBlock, {71}}), std::nullopt);
@@ -34,8 +34,9 @@ TEST(RemoteArchiveTest, WaitsForABusyNodeWhereAClientMovesOn) {
     busy.headers.set("Retry-After", "1");
     return busy;
   });
-  EXPECT_THAT(failure_of([&] { download(to_string(endpoint), "/x"); }), HasSubstr("answered 503"));
-  EXPECT_EQ(RemoteArchive(to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
+  EXPECT_THAT(failure_of([&] { download(Egress::of_environment(), to_string(endpoint), "/x"); }),
+              HasSubstr("answered 503"));
+  EXPECT_EQ(RemoteArchive(Egress::of_environment(), to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
 }
 
 // At a node's own pause of 5 s, that many refusals take two minutes.
@@ -47,7 +48,7 @@ TEST(RemoteArchiveTest, OutwaitsAFullQueueOfOtherExports) {
     busy.headers.set("Retry-After", "1");
     return busy;
   });
-  EXPECT_EQ(RemoteArchive(to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
+  EXPECT_EQ(RemoteArchive(Egress::of_environment(), to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
 }
 
 TEST(RemoteArchiveTest, OutwaitsARationThatOtherExportsUseUpForOverAMinute) {
@@ -56,7 +57,7 @@ TEST(RemoteArchiveTest, OutwaitsARationThatOtherExportsUseUpForOverAMinute) {
     if (++requests > 60) return response_of(kBinaryType, "x");
     return response_of(HttpError(HttpStatus::kTooManyRequests, "epoch", "busy"));
   });
-  EXPECT_EQ(RemoteArchive(to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
+  EXPECT_EQ(RemoteArchive(Egress::of_environment(), to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
 }
 
 TEST(HttpServerTest, TheLocalRoutesRefuseANameThatAWebPageCouldPointAtThem) {
@@ -93,7 +94,7 @@ TEST(HttpServerTest, TheMonitorAddressTakesNoReportAndAllowsNoOtherOrigin) {
 TEST(RemoteArchiveTest, NamesAMalformedSeal) {
   const Endpoint endpoint = unused_endpoint();
   const HttpServer server({endpoint}, [](const HttpRequest&) { return response_of(kBinaryType, "garbage"); });
-  EXPECT_THAT(failure_of([&] { RemoteArchive(to_string(endpoint), 2).last_complete(); }),
+  EXPECT_THAT(failure_of([&] { RemoteArchive(Egress::of_environment(), to_string(endpoint), 2).last_complete(); }),
               HasSubstr("sent a malformed seal"));
 }
 

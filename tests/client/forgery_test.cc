@@ -75,7 +75,9 @@ TEST_F(Forgery, OfTheCurrentCommitteeWithLeakedKeysIsExposedByOneHonestNode) {
 
   client::BlockingTransport web(
       [&](const std::string& node, const std::string& path) { return (node.contains("liar") ? liar : honest)(path); });
-  const auto renew = [&](const std::vector<Url>& nodes) { client::renewed(client.checkpoint(), nodes, web, "", now); };
+  const auto renew = [&](const std::vector<Url>& nodes) {
+    client::renewed(client.checkpoint(), nodes, web, Egress::of_environment(), now);
+  };
   EXPECT_NO_THROW(renew({"https://liar.test"}));
   EXPECT_THAT([&] { renew({"https://liar.test", "https://a.test"}); }, is_refused_as("different committees"));
 }

@@ -51,7 +51,9 @@ class RenewalTest : public ::testing::Test {
     });
     transport.senders = senders;
     try {
-      return fmt::format("from {}", client::renewed(start, nodes, transport, proxy, now).checkpoint.term_start.value);
+      return fmt::format(
+          "from {}",
+          client::renewed(start, nodes, transport, Egress({.proxy = proxy}, {}), now).checkpoint.term_start.value);
     } catch (const Error& cause) {
       return cause.what();
     }
@@ -112,7 +114,7 @@ TEST_F(RenewalTest, AnOnionNameProvesNothingUnlessTheProxyResolvesIt) {
                                     {"SOCKS5://a:b@tor:9050", "socks5h://a:b@tor:9050"},
                                     {"socks4://tor:9050", "socks4a://tor:9050"},
                                     {"socks://tor:9050", "socks4a://tor:9050"}}) {
-    EXPECT_EQ(proxy_url(proxy), used);
+    EXPECT_EQ(Egress({.proxy = proxy}, {}).way_to(onions[0]).proxy.url, used);
     EXPECT_EQ(outcome(onions, proxy), "from 6");
   }
 }

@@ -74,7 +74,10 @@ class ProxiesTest(MirrorsTest):
 
         server = self.serve(redirect, "192.0.2.9")
         queries.clear()  # It has looked up its own name.
-        for environment in ({"https_proxy": "socks5://127.0.0.1:9050"}, {"http_proxy": server}):
+        for environment in (
+            {"https_proxy": "socks5://127.0.0.1:9050", "no_proxy": "192.0.2.9"},
+            {"http_proxy": server},
+        ):
             asked.clear()
             self.shown("--from", server, **environment)
             self.assertEqual((bool(asked), queries), (True, []), environment)

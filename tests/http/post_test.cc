@@ -24,8 +24,9 @@ TEST(Post, WaitsForASlowLineToCarryTheBody) {
     std::this_thread::sleep_for(Seconds{3});
     socket.write_some(boost::asio::buffer(std::string_view("HTTP/1.1 204 -\r\n\r\n")), failure);
   });
-  EXPECT_NO_THROW(
-      post_json("http://127.0.0.1:" + std::to_string(listener.local_endpoint().port()), body, "1", Seconds{1}, ""));
+  EXPECT_NO_THROW(post_json(Egress::of_environment(),
+                            "http://127.0.0.1:" + std::to_string(listener.local_endpoint().port()), body, "1",
+                            Seconds{1}));
 }
 
 }  // namespace

@@ -127,7 +127,7 @@ TEST(HttpServerTest, AsksAgainWhenAnAnswerIsReadyAndServesOthersMeanwhile) {
   const RawClient waiting(endpoint);
   waiting.send("POST /slow HTTP/1.0\r\nContent-Length: 2\r\n\r\nhi");
   const std::function<void()> ready = wake.get_future().get();
-  EXPECT_EQ(download(to_string(endpoint), "/other").body, "<GET /other >");
+  EXPECT_EQ(download(Egress::of_environment(), to_string(endpoint), "/other").body, "<GET /other >");
   EXPECT_EQ(tries, 1);
   ready();
   EXPECT_THAT(waiting.read_until_closed(), EndsWith("<POST /slow hi>"));
@@ -333,11 +333,13 @@ TEST(HttpServerTest, DoesNotLimitAClientOnLoopback) {
 TEST(Download, NamesTheUrlAndTheCause) {
   const Endpoint endpoint = unused_endpoint();
   const std::string base = to_string(endpoint);
-  EXPECT_THAT(failure_of([&] { download(base, "/x"); }), StartsWith("cannot get " + base + "/x"));
+  EXPECT_THAT(failure_of([&] { download(Egress::of_environment(), base, "/x"); }),
+              StartsWith("cannot get " + base + "/x"));
   const HttpServer server({endpoint}, [](const HttpRequest&) {
     return response_of(HttpError(HttpStatus::kUnavailable, "node", "resting\x1b[2J"));
   });
-  EXPECT_THAT(failure_of([&] { download(base, "/x"); }), EndsWith("/x answered 503: \"resting\\x1b[2J\""));
+  EXPECT_THAT(failure_of([&] { download(Egress::of_environment(), base, "/x"); }),
+              EndsWith("/x answered 503: \"resting\\x1b[2J\""));
 }
 
 TEST(Download, OutlastsItsPatienceWhileBytesKeepComing) {
@@ -345,7 +347,7 @@ TEST(Download, OutlastsItsPatienceWhileBytesKeepComing) {
   const std::string body(48'000, 'x');
   const HttpServer crowded({endpoint}, [&](const HttpRequest&) { return response_of(kBinaryType, body); },
                            {.connections = {1, 1, false}, .bytes_per_second = 16'000});
-  EXPECT_EQ(download(to_string(endpoint), "/x", Seconds{2}).body, body);
+  EXPECT_EQ(download(Egress::of_environment(), to_string(endpoint), "/x", Seconds{2}).body, body);
 }
 
 TEST(Download, GivesUpOnAServerThatDripsOrStalls) {
@@ -362,7 +364,7 @@ TEST(Download, GivesUpOnAServerThatDripsOrStalls) {
         std::this_thread::sleep_for(Milliseconds{50});
       }
     });
-    EXPECT_THAT(failure_of([&] { download(to_string(endpoint), "/x", Seconds{1}); }),
+    EXPECT_THAT(failure_of([&] { download(Egress::of_environment(), to_string(endpoint), "/x", Seconds{1}); }),
                 HasSubstr("stalled or is too slow"));
   }
 }

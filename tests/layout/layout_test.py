@@ -10,6 +10,14 @@ SOURCE = ROOT / "src"
 # The protocol's inputs and outputs, which its subfolders share with their parent.
 BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
 
+# All that can open a connection. A request needs an Egress, and a command asks that before it dials a peer's port.
+DIALLERS = {
+    "<curl/curl.h>": {"http/client/transfer", "http/client/url_text"},
+    '"net/tcp_links.h"': {"net/reach", "net/tcp_links", "node/descriptors", "node/node"},
+    '"net/reach.h"': {"net/reach", "cli/maintainers/survey", "cli/operators/doctor", "cli/operators/restored_relays"},
+    '"net/blocking_link.h"': {"net/blocking_link", "cli/maintainers/peer_seals"},
+}
+
 
 def in_order(folder: Path) -> Iterator[Path]:
     script = (folder / "CMakeLists.txt").read_text()
@@ -36,6 +44,12 @@ class LayoutTest(unittest.TestCase):
             and not (header in BOUNDARY and file.is_relative_to(SOURCE / "protocol"))
         ]
         self.assertEqual(upward, [])
+
+    def test_nothing_new_can_dial_around_the_egress(self) -> None:
+        texts = {file.relative_to(SOURCE): file.read_text() for file in [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cc")]}
+        for header, known in DIALLERS.items():
+            found = {str(file.with_suffix("")) for file, text in texts.items() if f"#include {header}" in text}
+            self.assertLessEqual(found, known, header)
 
     def test_the_counters_with_help_texts_are_those_in_the_source(self) -> None:
         texts = {str(file.relative_to(SOURCE)): file.read_text() for file in SOURCE.rglob("*.cc")}

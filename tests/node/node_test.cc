@@ -67,12 +67,13 @@ TEST(RealNode, SealsEpochsThatAStrangerCanCheckAndProvesTheFateOfReports) {
   const std::unique_ptr<Archive> live = open_archive(small.config.data);
   ASSERT_TRUE(eventually([&] { return live->get({Table::kSeal, {3}}).has_value(); }));
 
-  const RemoteArchive remote(to_string(server), network->genesis.term_epochs);
+  const RemoteArchive remote(Egress::of_environment(), to_string(server), network->genesis.term_epochs);
   for (const Epoch epoch : {Epoch{0}, Epoch{1}, Epoch{3}}) {
     const EpochExport exported = export_epoch(network, remote, epoch);
     EXPECT_EQ(encode(exported), encode(export_epoch(network, *live, epoch)));
     EXPECT_EQ(text_of(recompute(network, exported).verdict),
-              download(to_string(server), fmt::format("/v1/epochs/{}/verdict", epoch.value)).required());
+              download(Egress::of_environment(), to_string(server), fmt::format("/v1/epochs/{}/verdict", epoch.value))
+                  .required());
   }
   const EpochExport exported = export_epoch(network, remote, {3});
   expect_receipts(server, exported);

@@ -4,6 +4,7 @@
 
 #include "api/remote_archive.h"
 #include "cli/auditors/commands.h"
+#include "cli/common/client_options.h"
 #include "cli/common/local_node.h"
 #include "client/client_files.h"
 #include "client/mirrors.h"
@@ -17,8 +18,8 @@ constexpr const char* kHowToAskAnother = "To ask another node, give --node or --
 
 }  // namespace
 
-bool has_caught_up(const Url& node, WhenBusy when_busy) {
-  HttpClient asked(node, kDefaultSourcePatience, when_busy);
+bool AskedNodes::has_caught_up(const Url& node, WhenBusy when_busy) const {
+  HttpClient asked(egress(), node, kDefaultSourcePatience, when_busy);
   return !asked.get("/v1/epochs/latest/statement", client::kNotCaughtUp).cause.contains(client::kNotCaughtUp);
 }
 
@@ -32,9 +33,11 @@ void AskedNodes::add_options(CLI::App& command) {
   command.add_option("--config", config, fmt::format("Or your own node's settings; by default {}", kDefaultConfig))
       ->option_text("FILE")
       ->excludes("--node", "--checkpoint");
+  add_egress_options(command, egress_options);
 }
 
 std::vector<Url> AskedNodes::urls() const {
+  egress();  // Its refusal is no node's fault.
   if (!nodes.empty()) return nodes;
   if (checkpoint.empty()) {
     try {

@@ -15,16 +15,17 @@ class App;
 
 namespace driftway {
 
-bool has_caught_up(const Url& node, WhenBusy when_busy);  // By its own word. Throws Error.
-
 struct AskedNodes {
   std::filesystem::path config = kDefaultConfig;  // Counts only without the other two.
   std::vector<Url> nodes;
   std::filesystem::path checkpoint;
+  EgressOptions egress_options;
 
   void add_options(CLI::App& command);
 
-  std::vector<Url> urls() const;  // In the order in which to ask them. Throws Error.
+  std::vector<Url> urls() const;  // In the order in which to ask them. Throws Error, also if `egress` would.
+  Egress egress() const { return {egress_options, nodes}; }
+  bool has_caught_up(const Url& node, WhenBusy when_busy) const;  // By its own word. Throws Error.
 
   // Calls `ask` with one node after another, until it throws no Error. The first that was busy is then waited for.
   // For the epoch "latest", nodes that are behind come last. Throws Error if none answers.

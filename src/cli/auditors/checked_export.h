@@ -7,7 +7,8 @@
 namespace driftway {
 
 // The epoch that `export` would write: from the node, or else from those that keep it, and checked against genesis.
-EpochExport checked_export(const LogOptions& options, const std::shared_ptr<const Network>& network,
+EpochExport checked_export(const Egress& egress, const LogOptions& options,
+                           const std::shared_ptr<const Network>& network,
                            const std::optional<TrustedCommittee>& trusted = {});
 
 }  // namespace driftway

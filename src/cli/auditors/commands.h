@@ -7,7 +7,7 @@
 #include "cli/auditors/asked_nodes.h"
 #include "cli/auditors/study.h"
 #include "cli/common/telling.h"
-#include "http/client/url.h"
+#include "http/client/egress.h"
 #include "log/genesis.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
@@ -33,6 +33,9 @@ struct LogOptions {
   std::string format = "bytes";
   std::string checkpoint;
   Url via;
+  EgressOptions egress_options;
+
+  Egress egress() const { return {egress_options, {node, via}}; }
 };
 void run_recompute(const LogOptions& options);
 void run_export(const LogOptions& options);

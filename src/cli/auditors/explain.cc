@@ -145,7 +145,7 @@ std::string explanation_as_asked(const Json& explanation, const ExplainOptions& 
 }
 
 std::string explanation_from(const Url& url, const ExplainOptions& options, WhenBusy when_busy) {
-  HttpClient node(url, kDefaultSourcePatience, when_busy);
+  HttpClient node(options.asked.egress(), url, kDefaultSourcePatience, when_busy);
   const std::string body =
       options.asked.file_of_epoch(node, options.epoch, "explanation?relay=" + url_escaped(options.relay));
   try {

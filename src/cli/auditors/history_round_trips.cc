@@ -24,21 +24,22 @@ struct TimedEpoch {
   history::Timings timings;
 };
 
-std::shared_ptr<const Network> network_served_by(const Url& node) {
-  auto genesis = decode<Genesis>(bytes_of(download(node, "/v1/genesis").required()));
+std::shared_ptr<const Network> network_served_by(const Egress& egress, const Url& node) {
+  auto genesis = decode<Genesis>(bytes_of(download(egress, node, "/v1/genesis").required()));
   genesis.check();
   return std::make_shared<const Network>(std::move(genesis));
 }
 
 TimedEpoch timed_epoch_from(const Url& node, const std::string& epoch, const HistoryOptions& options) try {
-  const auto network = options.genesis.empty() ? network_served_by(node) : read_genesis_file(options.genesis);
+  const Egress egress = options.asked.egress();
+  const auto network = options.genesis.empty() ? network_served_by(egress, node) : read_genesis_file(options.genesis);
   std::optional<TrustedCommittee> trusted;
   if (const auto& file = options.asked.checkpoint; !file.empty()) {
     const client::Checkpoint checkpoint = client::read_client_file(file).checkpoint();
     require(checkpoint.network == network->id, "it is not the checkpoint's network");
     trusted = {checkpoint.term_start, committee_hash(checkpoint.committee)};
   }
-  EpochExport exported = checked_export({.node = node, .epoch = epoch}, network, trusted);
+  EpochExport exported = checked_export(egress, {.node = node, .epoch = epoch}, network, trusted);
   Context context(network, std::move(exported.state));
   history::Timings timings = history::timings_of(context, exported.record.body);
   return {exported.epoch, std::move(context.state.roster), std::move(timings)};
@@ -100,7 +101,7 @@ void print_round_trips(const HistoryOptions& options) {
   bool is_behind = false;
   const std::string epoch = options.epoch.empty() ? "latest" : options.epoch;
   options.asked.ask_in_turn(epoch, [&](const Url& node, WhenBusy when_busy) {
-    is_behind = epoch == "latest" && !has_caught_up(node, when_busy);
+    is_behind = epoch == "latest" && !options.asked.has_caught_up(node, when_busy);
     timed = timed_epoch_from(node, epoch, options);
   });
   const std::vector<bool> wanted = ends_wanted(timed, options.query.at("relay"), countries);

@@ -30,8 +30,9 @@ std::string query_text(const HistoryOptions& options) {
   return text;
 }
 
-NodesSheet sheet_from(const Url& node, const std::string& target, WhenBusy when_busy = WhenBusy::kWait) {
-  HttpClient asked(node, kDefaultSourcePatience, when_busy);
+NodesSheet sheet_from(const Egress& egress, const Url& node, const std::string& target,
+                      WhenBusy when_busy = WhenBusy::kWait) {
+  HttpClient asked(egress, node, kDefaultSourcePatience, when_busy);
   Download answer = asked.get(target, client::kNotCaughtUp);
   const bool is_of_held = answer.cause.contains(client::kNotCaughtUp);
   if (is_of_held) answer = asked.get(client::held_path(target));
@@ -55,7 +56,7 @@ NodesSheet fullest_sheet(const AskedNodes& asked, const std::string& target) {
   std::optional<Url> busy;
   const auto ask = [&](const Url& node, WhenBusy when_busy) {
     try {
-      NodesSheet found = sheet_from(node, target, when_busy);
+      NodesSheet found = sheet_from(asked.egress(), node, target, when_busy);
       asked.check_network_of(found.sheet);
       if (!best || found.lack() < best->lack()) best = std::move(found);
     } catch (const Error& failure) {
@@ -141,7 +142,7 @@ void print_sheet(const HistoryOptions& options, const std::string& asked_path) {
   const std::string path = found.is_behind ? client::held_path(asked_path) : asked_path;
   for (const std::string& target : pages_of(found, options, path + ".json") | std::views::drop(1)) {
     Json& rows = found.sheet["rows"];
-    for (NodesSheet page = sheet_from(found.node, target); Json & row : page.sheet["rows"]) {
+    for (NodesSheet page = sheet_from(options.asked.egress(), found.node, target); Json & row : page.sheet["rows"]) {
       rows.push_back(std::move(row));
       if (rows.back().size() != rows.front().size()) throw Error("the pages from {} do not fit together", found.node);
     }
@@ -150,7 +151,7 @@ void print_sheet(const HistoryOptions& options, const std::string& asked_path) {
     found.sheet.erase("pages");
     write_output(found.sheet.dump(2, ' ', true) + "\n");
   } else if (options.format == "csv") {
-    HttpClient node(found.node, kDefaultSourcePatience, WhenBusy::kWait);
+    HttpClient node(options.asked.egress(), found.node, kDefaultSourcePatience, WhenBusy::kWait);
     std::string text;
     for (const std::string& target : pages_of(found, options, path + ".csv")) {
       const std::string page = node.get(target).required();

@@ -1,5 +1,6 @@
 // CLI11 is slow to compile, so the options of these commands share one file.
 #include "cli/auditors/commands.h"
+#include "cli/common/client_options.h"
 #include "cli/common/command.h"
 
 namespace driftway {
@@ -11,6 +12,7 @@ void add_log_options(const Command<LogOptions>& command) {
   command.option("--data", options.data, "DIR", "A node's data folder, or a copy of one");
   command.option("--node", options.node, "URL", "Any node's HTTP address, instead of --data")->excludes("--data");
   command.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
+  add_egress_options(*command.app, options.egress_options);
 }
 
 }  // namespace

@@ -76,7 +76,7 @@ void run_preview(const PreviewOptions& options) {
   if (!options.pings.empty()) file += "&ping=" + url_escaped(fmt::to_string(fmt::join(options.pings, ",")));
   std::string text;
   options.asked.ask_in_turn(options.epoch, [&](const Url& url, WhenBusy when_busy) {
-    HttpClient node(url, kPreviewPatience, when_busy);
+    HttpClient node(options.asked.egress(), url, kPreviewPatience, when_busy);
     const std::string body = options.asked.file_of_epoch(node, options.epoch, file);
     try {
       const Json answer = Json::parse(body);

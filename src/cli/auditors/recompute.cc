@@ -7,6 +7,7 @@
 #include "base/quoted_text.h"
 #include "cli/auditors/checked_export.h"
 #include "cli/auditors/commands.h"
+#include "cli/auditors/kept_epoch.h"
 #include "client/checkpoint.h"
 #include "config/node_files.h"
 #include "files/content.h"
@@ -16,7 +17,6 @@
 #include "node/data_folder.h"
 #include "node/epoch_export.h"
 #include "node/inherit.h"
-#include "node/keeper_fetch.h"
 #include "store/sqlite_store.h"
 
 #include "base/number_text.h"
@@ -65,10 +65,9 @@ Source open_folder(const LogOptions& options, const NetworkId& network, std::uin
   return {std::move(archive), *epoch};
 }
 
-Source open_source(const LogOptions& options, const std::shared_ptr<const Network>& network) {
-  if (options.node.empty()) return open_folder(options, network->id, kFormatVersion);
+Source open_node(const Egress& egress, const LogOptions& options, const std::shared_ptr<const Network>& network) {
   const std::optional<Epoch> named = named_epoch(options);
-  auto remote = std::make_unique<RemoteArchive>(options.node, network->genesis.term_epochs);
+  auto remote = std::make_unique<RemoteArchive>(egress, options.node, network->genesis.term_epochs);
   const auto checked = [&](Epoch claimed) {
     remote->check_reaches(*network, claimed);
     return claimed;
@@ -79,7 +78,12 @@ Source open_source(const LogOptions& options, const std::shared_ptr<const Networ
   const Epoch latest = checked(remote->last_complete());
   if (epoch >= latest) return {std::move(remote), epoch};
   tell("{} does not keep epoch {}: asking the nodes that do", options.node, epoch.value);
-  return {with_epoch_from_keepers(network, std::move(remote), latest, epoch), epoch};
+  return {with_epoch_from_keepers(egress, network, std::move(remote), latest, epoch), epoch};
+}
+
+Source open_source(const LogOptions& options, const std::shared_ptr<const Network>& network) {
+  return options.node.empty() ? open_folder(options, network->id, kFormatVersion)
+                              : open_node(options.egress(), options, network);
 }
 
 void show_epoch(Epoch epoch) { tell("checked epoch {}", epoch.value); }
@@ -178,8 +182,16 @@ std::string export_format1(const LogOptions& options, const format1::Network& ne
   return summary_of(checked);
 }
 
+EpochExport checked_export_of(const Source& source, const std::shared_ptr<const Network>& network,
+                              const std::optional<TrustedCommittee>& trusted) {
+  EpochExport exported = export_epoch(network, *source.archive, source.epoch, show_progress);
+  const Outcome outcome = recompute(network, exported);
+  if (trusted) check_against_checkpoint(*network, *source.archive, *trusted, outcome.statement);
+  return exported;
+}
+
 std::string export_current(const LogOptions& options, const std::shared_ptr<const Network>& network) {
-  const EpochExport exported = checked_export(options, network);
+  const EpochExport exported = checked_export_of(open_source(options, network), network, {});
   write_file_atomically(options.out, text_of(encode(exported)));
   return summary_of(exported.record.seal.statement);
 }
@@ -204,7 +216,8 @@ void run_recompute(const LogOptions& options) {
     outcome =
         check_file(options, network->id, [&](ByteView file) { return recompute(network, decode<EpochExport>(file)); });
   }
-  if (!options.via.empty()) source.archive = std::make_unique<RemoteArchive>(options.via, network->genesis.term_epochs);
+  if (!options.via.empty())
+    source.archive = std::make_unique<RemoteArchive>(options.egress(), options.via, network->genesis.term_epochs);
   if (trusted) check_against_checkpoint(*network, *source.archive, *trusted, outcome.statement);
   write_result(options, summary_of(outcome.statement), [&] {
     return options.format == "bytes" ? std::string(text_of(outcome.verdict))
@@ -212,13 +225,10 @@ void run_recompute(const LogOptions& options) {
   });
 }
 
-EpochExport checked_export(const LogOptions& options, const std::shared_ptr<const Network>& network,
+EpochExport checked_export(const Egress& egress, const LogOptions& options,
+                           const std::shared_ptr<const Network>& network,
                            const std::optional<TrustedCommittee>& trusted) {
-  const Source source = open_source(options, network);
-  EpochExport exported = export_epoch(network, *source.archive, source.epoch, show_progress);
-  const Outcome outcome = recompute(network, exported);
-  if (trusted) check_against_checkpoint(*network, *source.archive, *trusted, outcome.statement);
-  return exported;
+  return checked_export_of(open_node(egress, options, network), network, trusted);
 }
 
 void run_export(const LogOptions& options) {

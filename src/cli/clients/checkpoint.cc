@@ -21,8 +21,9 @@ void run_checkpoint(const CheckpointOptions& options) {
   client::Checkpoint start = earlier.checkpoint();
   start.mirrors = earlier.known_mirrors();
   const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());
-  const auto [fresh, vouchers] =
-      client::renewed(start, options.nodes, *options.http.transport(), options.http.proxy, now);
+  const Egress egress(options.http, options.nodes);
+  const auto transport = make_http_transport(egress, Seconds{options.http.timeout_s});
+  const auto [fresh, vouchers] = client::renewed(start, options.nodes, *transport, egress, now);
   write_file_atomically(options.out, text_of(client::Client(fresh).saved()));
   if (!vouchers.empty()) {
     tell("{} is too old to prove anything, so this rests on the word of {}", options.genesis.string(),

@@ -4,7 +4,6 @@
 #include "cli/common/client_options.h"
 #include "cli/common/command.h"
 #include "cli/common/ending_signals.h"
-#include "http/client/url_text.h"
 
 namespace driftway {
 namespace {
@@ -74,16 +73,15 @@ void check_out_is_no_input(const FetchOptions& options) {
   }
 }
 
-// For where no TorGate can serve. Nothing that a SOCKS proxy says shows which torrc it reads, so the user must tell.
+// For where no TorGate can serve. Nothing that a proxy says shows which torrc it reads, so the user must tell.
 void check_proxy_is_separate(const FetchOptions& options) {
-  const bool may_be_tor = options.http.proxy.empty()
-                              ? is_socks(proxy_in_environment("http")) || is_socks(proxy_in_environment("https"))
-                              : is_socks(proxy_url(options.http.proxy));
   const std::vector<std::string>& named = options.session.sources;
-  const bool is_exempt = options.http.proxy.empty() && !named.empty() && std::ranges::all_of(named, names_loopback);
-  if (!may_be_tor || is_exempt || options.has_separate_proxy) return;
+  const Egress egress = options.http.egress(named);
+  const auto is_direct = [&](const std::string& source) { return egress.way_to(source).proxy.url.empty(); };
+  const bool is_exempt = !named.empty() && std::ranges::all_of(named, is_direct);
+  if (!egress.has_proxy() || is_exempt || options.has_separate_proxy) return;
   throw Error(
-      "if the SOCKS proxy is the Tor that reads this torrc, the first refusal would cut fetch off from the mirrors for "
+      "if the proxy leads to the Tor that reads this torrc, the first refusal would cut fetch off from the mirrors for "
       "good. Only --follow, for the exit hop and with a --proxy at a port of 127.0.0.1, can get past that. Otherwise "
       "make the proxy a second Tor that does not include the file, and say so with --separate-proxy");
 }
@@ -96,7 +94,7 @@ std::unique_ptr<TorGate> add_gate(FetchOptions& options) {
   options.list.has_gate = true;
   options.session.new_transport = [http = options.http, &gate = *gate](std::stop_token stop) {
     // Always over IPv4, so that a Tor which the gate could not reach fails at once, and not at the first refusal.
-    return make_http_transport(Seconds{http.timeout_s}, http.proxy, std::move(stop),
+    return make_http_transport(Egress(http, {}), Seconds{http.timeout_s}, std::move(stop),
                                gate.is_open() ? TorGate::kOwnAddress : "127.0.0.1");
   };
   return gate;
@@ -224,7 +222,8 @@ void add_fetch_command(CLI::App& program) {
   add_filter_options(fetch, options->list);
   add_tor_options(fetch, options->list);
   fetch
-      .add_flag("--separate-proxy", options->has_separate_proxy, "The SOCKS proxy is not the Tor that reads the torrc")
+      .add_flag("--separate-proxy", options->has_separate_proxy,
+                "The proxy does not lead to the Tor that reads the torrc")
       ->group("Tor");
   add_output_options(fetch, *options);
   for (CLI::Option* option : fetch.get_options([](CLI::Option* each) { return each->get_type_name() == "FILE"; })) {

@@ -8,6 +8,7 @@
 #include <cerrno>
 
 #include "client/tor.h"
+#include "http/client/egress.h"
 #include "http/client/url_text.h"
 
 namespace driftway {
@@ -49,10 +50,11 @@ Greeted greet(const Endpoint& proxy, const char* from) {
 }  // namespace
 
 std::optional<Endpoint> TorGate::endpoint_of(const std::string& proxy) {
-  const std::string url = proxy_url(proxy);
+  if (proxy.empty()) return std::nullopt;
+  const std::string url = Egress({.proxy = proxy}, {}).way_to({}).proxy.url;
   const std::string rest = url.substr(url.find("://"));  // libcurl parses only the schemes that it can download from.
   const std::string host = host_of("http" + rest);
-  if (!is_socks(url) || !names_loopback("http" + rest) || host.starts_with('[')) return std::nullopt;
+  if (!url.starts_with("socks") || !names_loopback("http" + rest) || host.starts_with('[')) return std::nullopt;
   if (has_path("http" + rest)) return std::nullopt;  // That of a Unix socket, which has no source address.
   const std::string port = port_of("http" + rest);
   return Endpoint{parse_ip(host == "localhost" ? "127.0.0.1" : host),

@@ -23,13 +23,13 @@ bool awaits_assessment(const LocalNode& node) {
 
 }  // namespace
 
-LocalNode LocalNode::at(const Url& url) {
+LocalNode LocalNode::at(const Egress& egress, const Url& url) {
   const auto get = [&](const char* path, const char* field) {
-    Json answer = Json::parse(download(url, path).required(), nullptr, false);
+    Json answer = Json::parse(download(egress, url, path).required(), nullptr, false);
     if (!answer.contains(field)) throw Error("{} is not a Driftway Audit node", url);
     return answer;
   };
-  LocalNode node{url};
+  LocalNode node{egress, url};
   for (int tries = 1;; ++tries) {
     node.status = get("/v1/status", "last_complete");
     node.relays = get("/v1/relays", "relays").at("relays");

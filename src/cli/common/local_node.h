@@ -2,7 +2,7 @@
 #pragma once
 
 #include "config/config.h"
-#include "http/client/url.h"
+#include "http/client/egress.h"
 #include "http/json.h"
 
 namespace driftway {
@@ -11,11 +11,12 @@ inline constexpr const char* kDefaultConfig = "/etc/driftway-audit/node.toml";
 inline constexpr std::uint16_t kUsualPublicHttpPort = 7401;
 
 struct LocalNode {
+  Egress egress;
   Url url;
   Json status;  // The answer of /v1/status.
   Json relays;  // The list in that of /v1/relays.
 
-  static LocalNode at(const Url& url);  // Throws Error if no node answers there.
+  static LocalNode at(const Egress& egress, const Url& url);  // Throws Error if no node answers there.
   const Json* find(const NodeConfig& config,
                    const RelayConfig& relay) const;        // Null unless it runs with these settings.
   void require_network(const NetworkId& network) const;    // Throws Error if it is of another.

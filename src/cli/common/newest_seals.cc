@@ -14,8 +14,8 @@ constexpr std::size_t kLargestSealFileBytes = 4 << 20;  // A page of the largest
 
 class SealSearch {
  public:
-  SealSearch(std::string source, Term trusted, const SealFormat& format)
-      : format_(format), term_(std::move(trusted)), found_{std::move(source)} {}
+  SealSearch(const Egress& egress, std::string source, Term trusted, const SealFormat& format)
+      : format_(format), term_(std::move(trusted)), found_{std::move(source)}, transfer_(egress, kSealSourcePatience) {}
 
   // What a source has proven stands, whatever it does afterwards.
   NewestSeal run() && {
@@ -33,8 +33,8 @@ class SealSearch {
  private:
   std::optional<std::string> get(const std::string& path) {
     for (;;) {
-      const long status =
-          transfer_.status(curl_easy_perform(transfer_.prepare(found_.source, path, deadline_, kLargestSealFileBytes)));
+      transfer_.prepare(found_.source, path, deadline_, kLargestSealFileBytes);
+      const long status = transfer_.status(transfer_.perform());
       if (status == std::to_underlying(HttpStatus::kOk)) return std::move(transfer_.body());
       found_.problem = transfer_.cause();
       const std::optional<Seconds> pause = transfer_.retry_after();
@@ -111,7 +111,7 @@ class SealSearch {
   SealFormat format_;
   Term term_;
   NewestSeal found_;
-  HttpTransfer transfer_{kSealSourcePatience};
+  HttpTransfer transfer_;
   HttpTransfer::Clock::time_point deadline_ = HttpTransfer::Clock::now() + kLongestSealSearch;
 };
 
@@ -123,11 +123,11 @@ void NewestSeal::note(const Term& signers, const Statement& checked) {
   committee = committee_hash(signers.committee);
 }
 
-std::vector<NewestSeal> newest_seals(std::span<const std::string> sources, const Term& trusted,
+std::vector<NewestSeal> newest_seals(const Egress& egress, std::span<const std::string> sources, const Term& trusted,
                                      const SealFormat& format) {
   std::vector<NewestSeal> found(sources.size());
   in_parallel(sources.size(), kMostSealSearchesAtOnce,
-              [&](std::size_t each) { found[each] = SealSearch(sources[each], trusted, format).run(); });
+              [&](std::size_t each) { found[each] = SealSearch(egress, sources[each], trusted, format).run(); });
   return found;
 }
 

@@ -2,6 +2,7 @@
 // incomplete epoch, since an operator needs it most when the log has stalled.
 #pragma once
 
+#include "http/client/egress.h"
 #include "protocol/seal_format.h"
 
 namespace driftway {
@@ -23,7 +24,7 @@ struct NewestSeal {
 };
 
 // Asks all of the sources, side by side, for at most a minute each. It believes only what follows from `trusted`.
-std::vector<NewestSeal> newest_seals(std::span<const std::string> sources, const Term& trusted,
+std::vector<NewestSeal> newest_seals(const Egress& egress, std::span<const std::string> sources, const Term& trusted,
                                      const SealFormat& format = SealFormat::of<Handover>());
 
 }  // namespace driftway

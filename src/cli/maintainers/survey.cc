@@ -104,11 +104,14 @@ OutsideEvidence survey_network(const SurveyOptions& options, const SealFormat& f
   for (const std::string& mirror : options.mirrors) nodes[mirror];
   std::vector<std::string> sources;
   std::ranges::copy(std::views::keys(nodes), std::back_inserter(sources));
+  // Through a proxy that failed, a network that still runs would pass for dead.
+  const Egress egress = Egress::of_environment({options.mirrors.begin(), options.mirrors.end()});
+  for (const std::string& source : sources) egress.require_direct(source, "finding out whether old nodes still run");
   tell("asking {} addresses for a later seal than the folders hold", sources.size());
 
   std::size_t answers = 0;
   KeysByPeerEndpoint serving;
-  for (const NewestSeal& found : newest_seals(sources, term, format)) {
+  for (const NewestSeal& found : newest_seals(egress, sources, term, format)) {
     const std::string name = Url(found.source).shown();
     note_final_blocks(found, name, survey);
     for (const auto& [endpoint, keys] : nodes.at(found.source)) {

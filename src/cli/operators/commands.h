@@ -9,7 +9,7 @@
 
 #include "cli/common/local_node.h"
 #include "cli/common/telling.h"
-#include "http/client/url.h"
+#include "http/client/egress.h"
 #include "log/genesis.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
@@ -48,6 +48,12 @@ struct InitOptions {
   std::optional<std::uint16_t> public_http_port;
   std::uint16_t local_http_port = 7402;
   bool force = false;
+
+  Egress egress() const {
+    std::vector<Url> named(sources.begin(), sources.end());
+    named.emplace_back(directory);
+    return Egress::of_environment(named);
+  }
 };
 void run_init(const InitOptions& options);
 

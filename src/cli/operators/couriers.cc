@@ -100,10 +100,10 @@ std::unique_ptr<Courier> hook_courier(std::string command, WatchFolder& folder, 
   return std::make_unique<HookCourier>(std::move(command), folder, std::move(message_file));
 }
 
-std::unique_ptr<Courier> webhook_courier(Url url, Seconds patience, std::string proxy) {
+std::unique_ptr<Courier> webhook_courier(Egress egress, Url url, Seconds patience) {
   return std::make_unique<ThreadCourier>(
-      "--webhook", [url = std::move(url), patience, proxy = std::move(proxy)](const watch::Message& message) {
-        post_json(url, message.json(), message.id, patience, proxy);
+      "--webhook", [egress = std::move(egress), url = std::move(url), patience](const watch::Message& message) {
+        post_json(egress, url, message.json(), message.id, patience);
       });
 }
 

@@ -5,7 +5,7 @@
 
 #include "base/numbers.h"
 #include "cli/operators/watch_folder.h"
-#include "http/client/url.h"
+#include "http/client/egress.h"
 #include "watch/message.h"
 
 namespace driftway {
@@ -22,6 +22,6 @@ class Courier {
 
 std::unique_ptr<Courier> output_courier(std::string format);  // To standard output, as "text", "csv" or "json".
 std::unique_ptr<Courier> hook_courier(std::string command, WatchFolder& folder, std::string message_file);
-std::unique_ptr<Courier> webhook_courier(Url url, Seconds patience, std::string proxy);
+std::unique_ptr<Courier> webhook_courier(Egress egress, Url url, Seconds patience);
 
 }  // namespace driftway

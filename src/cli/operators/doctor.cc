@@ -145,7 +145,7 @@ class Doctor {
     // A cache keeps the date of a stored answer, so this asks for a path that nobody has asked for. A 404 will do.
     const std::string path = "/v1/clock-" + to_hex(system_entropy());
     const WallTime before = SystemClock().now().wall;
-    const std::optional<WallTime> theirs = download(options_.node, path).date;
+    const std::optional<WallTime> theirs = download(egress_, options_.node, path).date;
     const WallTime after = SystemClock().now().wall;
     if (!theirs) throw Doubt("{} did not give its time", options_.node);
     if (*theirs < before - kLargestClockError || *theirs > after + kLargestClockError) {
@@ -161,7 +161,7 @@ class Doctor {
 
   std::string node() {
     try {
-      running_ = LocalNode::at(local_url(config_));
+      running_ = LocalNode::at(egress_, local_url(config_));
     } catch (const Error& cause) {
       if (network_) refuse_old_trust(network_->genesis, state_, config_.checkpoint, SystemClock().now().wall);
       require_due_checkpoint();
@@ -189,9 +189,18 @@ class Doctor {
     return own;
   }
 
+  std::set<Endpoint> reach(const std::set<Endpoint>& endpoints) const {
+    try {
+      for (const Endpoint& endpoint : endpoints) egress_.require_direct(to_string(endpoint), "this check");
+    } catch (const Error& cause) {
+      throw Doubt("{}", cause.what());
+    }
+    return reachable(endpoints);
+  }
+
   std::string open_ports() const {
     const std::set<Endpoint> own = own_endpoints();
-    const std::set<Endpoint> reached = reachable(own);
+    const std::set<Endpoint> reached = reach(own);
     for (const Endpoint& endpoint : own) {
       if (reached.contains(endpoint)) continue;
       throw Doubt("TCP {} does not answer from here. Check the firewall; behind a NAT it may still answer others",
@@ -255,7 +264,7 @@ class Doctor {
     if (tried.empty()) return "the roster has no other node";
     std::set<Endpoint> endpoints;
     for (const std::set<Endpoint>& node : tried) endpoints.insert(node.begin(), node.end());
-    const std::set<Endpoint> reached = reachable(endpoints);
+    const std::set<Endpoint> reached = reach(endpoints);
     if (reached.empty()) {
       throw Error("none of {} accepts a connection. Check the firewall, or add `seeds`", tried.size());
     }
@@ -280,6 +289,7 @@ class Doctor {
   }
 
   const HealthOptions& options_;
+  Egress egress_ = Egress::of_environment({options_.node});
   NodeConfig config_;
   std::shared_ptr<const Network> network_;
   std::optional<Directory> directory_;

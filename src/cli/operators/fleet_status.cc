@@ -52,14 +52,14 @@ std::vector<std::string> relay_problems(const LocalNode& node, std::vector<std::
   return problems;
 }
 
-Json fleet_row(const FleetMachine& machine) {
+Json fleet_row(const Egress& egress, const FleetMachine& machine) {
   Json row;
   for (const char* column : kFleetColumns) row[column] = nullptr;
   row.update({{"machine", machine.name}, {"state", "down"}});
   std::vector<std::string> problems;
   try {
     if (machine.url.empty()) throw Error("the inventory has no monitor address for it");
-    const LocalNode node = LocalNode::at(machine.url);
+    const LocalNode node = LocalNode::at(egress, machine.url);
     const auto is_verified = [](const Json& relay) { return relay.at("health") == "verified"; };
     row.update({{"state", "failing"},
                 {"version", node.status.value("version", Json())},
@@ -83,9 +83,12 @@ Json fleet_row(const FleetMachine& machine) {
 
 // Side by side, since a dead machine answers only by a timeout.
 std::vector<Json> fleet_rows(const std::vector<FleetMachine>& machines) {
+  std::vector<Url> urls(machines.size());
+  std::ranges::transform(machines, urls.begin(), &FleetMachine::url);
+  const Egress egress = Egress::of_environment(urls);
   std::vector<Json> rows(machines.size());
   in_parallel(rows.size(), kMostMachinesAskedAtOnce,
-              [&](std::size_t place) { rows[place] = fleet_row(machines[place]); });
+              [&](std::size_t place) { rows[place] = fleet_row(egress, machines[place]); });
   return rows;
 }
 

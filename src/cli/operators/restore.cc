@@ -41,6 +41,7 @@ std::vector<NewestSeal> seals_for(const InitOptions& options, WallTime now, Rand
   const client::Checkpoint& trusted = start.checkpoint();
   trusted.check_age(now);
   std::vector<NewestSeal> seals = newest_seals(
+      options.egress(),
       options.sources.empty() ? client::draw_mirrors(trusted.mirrors, random, start.former_mirrors()) : options.sources,
       {trusted.network, trusted.term_epochs, trusted.term_start, trusted.committee});
   const bool has_any = std::ranges::any_of(seals, [](const NewestSeal& each) { return each.sealed.has_value(); });
@@ -60,7 +61,7 @@ struct SealedFiles {
 };
 
 // The statement has the hashes of both.
-SealedFiles files_behind(const Statement& statement, std::span<const std::string> sources) {
+SealedFiles files_behind(const Egress& egress, const Statement& statement, std::span<const std::string> sources) {
   std::optional<SealedFiles> files;
   const auto take = [&](const client::Source& source) {
     Bytes genesis = source("/v1/genesis");
@@ -73,7 +74,7 @@ SealedFiles files_behind(const Statement& statement, std::span<const std::string
   std::vector<client::Problem> problems;
   for (int tried = 0; !files && tried < kTriesForState; ++tried) {
     std::this_thread::sleep_for(std::chrono::seconds{tried});
-    problems = client::ask_in_turn(sources, *HttpOptions().transport(), {.run = take, .waits = kWaitsForGenesis});
+    problems = client::ask_in_turn(sources, *make_http_transport(egress), {.run = take, .waits = kWaitsForGenesis});
   }
   for (const client::Problem& problem : problems) tell("passed over {}: {}", problem.source, problem.cause);
   if (!files) throw Error("no source gave the genesis and the roster");
@@ -141,7 +142,7 @@ Restored restored_from_keys(const InitOptions& options) {
   }
   std::vector<std::string> sources;
   std::ranges::transform(seals, std::back_inserter(sources), &NewestSeal::source);
-  const SealedFiles files = files_behind(statement, sources);
+  const SealedFiles files = files_behind(options.egress(), statement, sources);
   // A node does not vote until its checkpoint's epoch is sealed, and the open epoch may be waiting for its vote.
   Restored restored{
       .relays = relays_with(std::move(keys), files.state, directory_for(options, statement.network), options),

@@ -21,12 +21,16 @@ bool is_at_this_machine(const RelayConfig& relay) {
 }
 
 // A backup keeps the key of a relay that another node has since taken in. Takes those out, and returns their ids.
-std::set<std::string> take_out_moved(std::vector<RelayConfig>& relays, bool force) {
+std::set<std::string> take_out_moved(std::vector<RelayConfig>& relays, const InitOptions& options) {
   std::set<Endpoint> endpoints;
   for (const RelayConfig& relay : relays) {
     if (!is_at_this_machine(relay)) endpoints.merge(peer_endpoints_of(relay));
   }
-  const std::set<Endpoint> open = force ? std::set<Endpoint>{} : reachable(endpoints);
+  if (options.force) endpoints.clear();
+  for (const Endpoint& endpoint : endpoints) {
+    options.egress().require_direct(to_string(endpoint), "finding out whether the old machine still runs");
+  }
+  const std::set<Endpoint> open = reachable(endpoints);
   const auto still_runs = [&](const RelayConfig& relay) {
     return std::ranges::any_of(peer_endpoints_of(relay), [&](const Endpoint& each) { return open.contains(each); });
   };
@@ -56,7 +60,7 @@ std::set<std::string> take_out_moved(std::vector<RelayConfig>& relays, bool forc
                     "that have gone to another machine",
                     short_list(files)));
   }
-  doubts.settle(force);
+  doubts.settle(options.force);
   return moved;
 }
 
@@ -91,7 +95,7 @@ std::vector<RelayConfig> evicted_relays(KeyFiles& keys, const State& state, cons
       relays.push_back({{former.id, former.addresses, options.port, options.port, former.claim}, key.mapped()});
     }
   }
-  take_out_moved(relays, options.force);
+  take_out_moved(relays, options);
   for (const RelayConfig& relay : relays) {
     tell(
         "relay {:?} has left the roster. Unless you mark it `leaving`, it joins again with its standing once it is "
@@ -120,7 +124,7 @@ std::vector<RelayConfig> relays_with(KeyFiles keys, const State& state, const Di
   for (const Relay& relay : state.roster) {
     if (const auto key = keys.extract(relay.entry.key)) relays.push_back({relay.entry.description, key.mapped()});
   }
-  const std::set<std::string> moved = take_out_moved(relays, options.force);
+  const std::set<std::string> moved = take_out_moved(relays, options);
   // A node names its mirror by its first relay.
   std::ranges::stable_partition(relays, [](const RelayConfig& relay) { return relay.description.mirror_port != 0; });
   // A key with a seat is older than the roster's, whatever a stale directory says.

@@ -75,7 +75,8 @@ std::string relay_lines(const Json& relays) {
 void run_status(const HealthOptions& options) {
   if (!options.fleet.empty() || options.format == "csv") return run_fleet_status(options);
   const auto config = options.node.empty() ? std::optional(read_config(options.config)) : std::nullopt;
-  const LocalNode node = LocalNode::at(config ? local_url(*config) : options.node);
+  const LocalNode node =
+      LocalNode::at(Egress::of_environment({options.node}), config ? local_url(*config) : options.node);
   write_output(options.format == "json" ? node.status.dump(2) + "\n" : summary_of(node) + relay_lines(node.relays));
   if (config) node.require_relays_of(*config);
   node.require_health(config);

@@ -41,7 +41,8 @@ Couriers couriers_of(const WatchOptions& options, WatchFolder& folder) {
     couriers["hook"] = hook_courier(options.hook, folder, options.test ? "test.json" : "message.json");
   }
   if (!options.webhook.empty()) {
-    couriers["webhook"] = webhook_courier(options.webhook, Seconds{options.http.timeout_s}, options.http.proxy);
+    couriers["webhook"] =
+        webhook_courier(options.http.egress(options.session.sources), options.webhook, Seconds{options.http.timeout_s});
   }
   return couriers;
 }
@@ -236,6 +237,7 @@ void pass_over_lost_checkpoint(client::SessionOptions& session) try {
 void run_watch(WatchOptions options) {
   watch::Watched relays = watch::read_watched(options.relays, options.fleet);
   if (relays.empty() && !options.test) throw Error("name the relays to watch, or give --fleet");
+  options.http.other_urls = {options.webhook};
   WatchFolder folder(options.state);
   if (options.test) {
     if (!WatchRun(options, folder, {}).finish([] { return false; })) throw CLI::RuntimeError();

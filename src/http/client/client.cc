@@ -20,8 +20,8 @@ const std::string& Download::required() const {
   return *body;
 }
 
-HttpClient::HttpClient(Url base, Milliseconds patience, WhenBusy when_busy)
-    : base_(std::move(base)), when_busy_(when_busy), transfer_(std::make_shared<HttpTransfer>(patience)) {}
+HttpClient::HttpClient(const Egress& egress, Url base, Milliseconds patience, WhenBusy when_busy)
+    : base_(std::move(base)), when_busy_(when_busy), transfer_(std::make_shared<HttpTransfer>(egress, patience)) {}
 
 Download HttpClient::get(std::string_view path, std::string_view lasting_cause) {
   long status = 0;
@@ -29,7 +29,8 @@ Download HttpClient::get(std::string_view path, std::string_view lasting_cause) 
   const int most_attempts = when_busy_ == WhenBusy::kWait ? kMostAttemptsWhenWaiting : kMostAttempts;
   Seconds waited{};
   for (int attempts = 0;;) {
-    status = transfer_->status(curl_easy_perform(transfer_->prepare(base_, path, deadline)));
+    transfer_->prepare(base_, path, deadline);
+    status = transfer_->status(transfer_->perform());
     if (status != std::to_underlying(HttpStatus::kOk) && !lasting_cause.empty() &&
         transfer_->stated_cause() == lasting_cause) {
       return {.cause = transfer_->cause()};

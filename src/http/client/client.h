@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/numbers.h"
-#include "http/client/url.h"
+#include "http/client/egress.h"
 
 namespace driftway {
 
@@ -35,7 +35,7 @@ inline constexpr Seconds kDefaultSourcePatience{20};
 class HttpClient {
  public:
   // `base` and `patience` are as in HttpTransfer.
-  HttpClient(Url base, Milliseconds patience, WhenBusy when_busy = WhenBusy::kFail);
+  HttpClient(const Egress& egress, Url base, Milliseconds patience, WhenBusy when_busy = WhenBusy::kFail);
 
   // Waits out a few answers of 429. Throws Error, naming the URL, for every other outcome than 200 and 404.
   // An error whose stated cause is `lasting_cause` is not waited out, and counts as a 404.
@@ -47,8 +47,9 @@ class HttpClient {
   std::shared_ptr<HttpTransfer> transfer_;
 };
 
-inline Download download(const Url& base, std::string_view path, Milliseconds patience = kDefaultSourcePatience) {
-  return HttpClient(base, patience).get(path);
+inline Download download(const Egress& egress, const Url& base, std::string_view path,
+                         Milliseconds patience = kDefaultSourcePatience) {
+  return HttpClient(egress, base, patience).get(path);
 }
 
 }  // namespace driftway

@@ -6,11 +6,12 @@
 
 namespace driftway {
 
-std::string download_start(const Url& url, std::size_t enough_bytes, std::uint32_t mbit, const std::stop_token& stop) {
+std::string download_start(const Egress& egress, const Url& url, std::size_t enough_bytes, std::uint32_t mbit,
+                           const std::stop_token& stop) {
   constexpr int kBetweenLooksMs = 100;
   constexpr long kPartialContent = 206;
   constexpr long kRangeNotSatisfiable = 416;
-  HttpTransfer transfer(kDefaultSourcePatience);
+  HttpTransfer transfer(egress, kDefaultSourcePatience);
   CURL* handle = transfer.prepare(url, "", HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload);
   curl_easy_setopt(handle, CURLOPT_MAX_RECV_SPEED_LARGE, curl_off_t{mbit} * 1'000'000 / 8);
   if (enough_bytes != kWholeFile) {  // A server that takes ranges then sends no more. Part of a gzip would not decode.
@@ -26,10 +27,15 @@ std::string download_start(const Url& url, std::size_t enough_bytes, std::uint32
 
   for (int count = 0; !stop.stop_requested() && curl_multi_perform(multi.get(), &count) == CURLM_OK;) {
     if (const CURLMsg* ended = curl_multi_info_read(multi.get(), &count)) {
+      if (transfer.turns_to_tunnel(ended->data.result)) {
+        curl_multi_remove_handle(multi.get(), handle);
+        curl_multi_add_handle(multi.get(), handle);
+        continue;
+      }
       const long status = transfer.status(ended->data.result);
       if (status == std::to_underlying(HttpStatus::kOk) || status == kPartialContent) return std::move(transfer.body());
       if (status == kRangeNotSatisfiable && enough_bytes != kWholeFile)
-        return download_start(url, kWholeFile, mbit, stop);
+        return download_start(egress, url, kWholeFile, mbit, stop);
       throw Error("{}", transfer.cause());
     }
     if (transfer.body().size() >= enough_bytes) return std::move(transfer.body());

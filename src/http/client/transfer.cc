@@ -30,7 +30,7 @@ std::size_t HttpTransfer::take(char* bytes, std::size_t /*one*/, std::size_t siz
   }
 }
 
-HttpTransfer::HttpTransfer(Milliseconds patience, std::string proxy) : patience_(patience), proxy_(std::move(proxy)) {
+HttpTransfer::HttpTransfer(Egress egress, Milliseconds patience) : egress_(std::move(egress)), patience_(patience) {
   CURL* curl = curl_.get();
   curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(curl, CURLOPT_REDIR_PROTOCOLS_STR, "https");
@@ -45,9 +45,10 @@ HttpTransfer::HttpTransfer(Milliseconds patience, std::string proxy) : patience_
   curl_easy_setopt(curl, CURLOPT_HEADERDATA, this);
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, take<&HttpTransfer::take_body>);
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, this);
-  if (!proxy_.empty()) {
-    curl_easy_setopt(curl, CURLOPT_PROXY, proxy_url(proxy_).c_str());
-    curl_easy_setopt(curl, CURLOPT_NOPROXY, "");
+  curl_easy_setopt(curl, CURLOPT_RESOLVER_START_DATA, this);
+  if (!egress_.ca_file().empty()) {
+    curl_easy_setopt(curl, CURLOPT_CAINFO, egress_.ca_file().c_str());
+    curl_easy_setopt(curl, CURLOPT_PROXY_CAINFO, egress_.ca_file().c_str());
   }
 }
 
@@ -66,26 +67,33 @@ CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_
   began_at_ = moved_at_ = looked_at_ = Clock::now();
   CURL* curl = curl_.get();
   curl_easy_setopt(curl, CURLOPT_URL, url_.with_secret().c_str());
-  // libcurl would keep the exemption from the environment's proxy for every later hop.
-  const bool is_exempt = proxy_.empty() && names_loopback(url_.with_secret());
-  curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, root.contains("://") && !is_exempt ? 1L : 0L);
-  if (proxy_.empty()) follow_environment(is_exempt);
+  way_ = egress_.way_to(url_);
+  // Even if they are empty, or libcurl would read the environment by rules of its own.
+  curl_easy_setopt(curl, CURLOPT_PROXY, way_.proxy.url.c_str());
+  curl_easy_setopt(curl, CURLOPT_NOPROXY, way_.exempt_hosts.c_str());
+  curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, root.contains("://") && way_.may_redirect ? 1L : 0L);
+  curl_easy_setopt(curl, CURLOPT_RESOLVER_START_FUNCTION, way_.is_surely_proxied() ? nullptr : refuse_onion);
   return curl;
 }
 
-// libcurl reads the environment by itself, but would hand some names to this machine's resolver.
-void HttpTransfer::follow_environment(bool is_exempt) {
-  CURL* curl = curl_.get();
-  const std::string proxy = proxy_in_environment(scheme_of(url_.with_secret()));
-  const bool is_proxied_onion = !proxy.empty() && names_onion(url_.with_secret());
-  curl_easy_setopt(curl, CURLOPT_PROXY, is_exempt ? "" : is_socks(proxy) ? proxy_url(proxy).c_str() : nullptr);
-  curl_easy_setopt(curl, CURLOPT_NOPROXY, is_proxied_onion ? "" : nullptr);
-  // After a redirect, libcurl takes that variable as it is written.
-  const std::string next_proxy = is_socks(proxy) ? proxy_url(proxy) : proxy_in_environment("https");
-  if (is_socks(next_proxy) && next_proxy != proxy_url(next_proxy)) curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 0L);
-  const bool may_resolve = proxy.empty() || (next_proxy.empty() && !is_proxied_onion);
-  curl_easy_setopt(curl, CURLOPT_RESOLVER_START_FUNCTION, may_resolve ? refuse_onion : nullptr);
-  curl_easy_setopt(curl, CURLOPT_RESOLVER_START_DATA, this);
+bool HttpTransfer::turns_to_tunnel(CURLcode result) {
+  constexpr long kMethodNotAllowed = 405;
+  constexpr long kNotImplemented = 501;
+  const bool has_hung_up = result == CURLE_GOT_NOTHING || result == CURLE_RECV_ERROR || result == CURLE_SEND_ERROR;
+  const bool is_turned_away =
+      answered() == 0 ? has_hung_up : answered() == kMethodNotAllowed || answered() == kNotImplemented;
+  const bool was_plain = !tunnels_ && way_.proxy.url.starts_with("http") && scheme_of(url_.with_secret()) == "http";
+  if (!is_turned_away || !was_plain || refusal_) return false;
+  tunnels_ = true;
+  body_.clear();
+  zipped_hop_.reset();
+  curl_easy_setopt(curl_.get(), CURLOPT_HTTPPROXYTUNNEL, 1L);
+  return true;
+}
+
+CURLcode HttpTransfer::perform() {
+  const CURLcode result = curl_easy_perform(curl_.get());
+  return turns_to_tunnel(result) ? curl_easy_perform(curl_.get()) : result;
 }
 
 int HttpTransfer::refuse_onion(void* /*resolver*/, void* /*reserved*/, void* self) {
@@ -149,10 +157,23 @@ long HttpTransfer::status(CURLcode result) const {
   if (result == CURLE_ABORTED_BY_CALLBACK) {
     throw Error("cannot get {}: it stalled or is too slow, after {} bytes", url_, body_.size());
   }
-  if (result == CURLE_COULDNT_CONNECT && !proxy_.empty()) throw Error("cannot connect to the proxy");
   const bool is_refused_redirect = result == CURLE_UNSUPPORTED_PROTOCOL && answered() != 0;
-  if (result != CURLE_OK && !is_refused_redirect) throw Error("cannot get {}: {}", url_, curl_easy_strerror(result));
+  if (result != CURLE_OK && !is_refused_redirect) throw Error("cannot get {}: {}", url_, failure(result));
   return answered();
+}
+
+std::string HttpTransfer::failure(CURLcode result) const {
+  if (result == CURLE_SSL_CACERT_BADFILE && !egress_.ca_file().empty()) {
+    return fmt::format("{} cannot be read, or has no certificate in PEM form", egress_.ca_file());
+  }
+  if (way_.proxy.url.empty()) return curl_easy_strerror(result);
+  const std::string& proxy = way_.proxy.chosen_by;
+  long tunnel_status = 0;
+  curl_easy_getinfo(curl_.get(), CURLINFO_HTTP_CONNECTCODE, &tunnel_status);
+  if (tunnel_status / 100 > 2) return fmt::format("{} answered {}", proxy, tunnel_status);
+  if (result == CURLE_COULDNT_CONNECT && way_.is_surely_proxied()) return "cannot connect to " + proxy;
+  return fmt::format("{}, through {}{}", curl_easy_strerror(result), proxy,
+                     way_.is_surely_proxied() ? "" : " unless no_proxy exempts it");
 }
 
 // Whatever the server says is quoted, since it goes to a terminal.
@@ -189,11 +210,12 @@ std::string HttpTransfer::text_about(CURLINFO what) const {
 
 std::string HttpTransfer::answering_host() const { return host_of(text_about(CURLINFO_EFFECTIVE_URL)); }
 
-// libcurl does not say whether it took a proxy from the environment, but the port that it dialled does.
+// libcurl does not say whether no_proxy exempted the host, but the port that it dialled does.
 std::string HttpTransfer::answering_address() const {
   long port = 0;
   curl_easy_getinfo(curl_.get(), CURLINFO_PRIMARY_PORT, &port);
-  const bool is_direct = proxy_.empty() && std::to_string(port) == port_of(text_about(CURLINFO_EFFECTIVE_URL));
+  const bool is_direct =
+      !way_.is_surely_proxied() && std::to_string(port) == port_of(text_about(CURLINFO_EFFECTIVE_URL));
   return is_direct ? text_about(CURLINFO_PRIMARY_IP) : "";
 }
 

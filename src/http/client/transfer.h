@@ -10,7 +10,7 @@
 #include <string>
 
 #include "base/numbers.h"
-#include "http/client/url.h"
+#include "http/client/egress.h"
 
 namespace driftway {
 
@@ -22,9 +22,8 @@ class HttpTransfer {
   static constexpr std::size_t kLargestDownloadBytes = 128 << 20;  // A state of the largest roster has 85 MB.
 
   // `patience` bounds a stall. So that a server which drips cannot hold the caller, a download also fails once it is
-  // that much behind a very slow line. Everything goes through `proxy`. If that is empty, the environment's proxy
-  // variables apply, except to loopback. No name that goes to a proxy, and no .onion name, goes to a resolver.
-  explicit HttpTransfer(Milliseconds patience, std::string proxy = "");
+  // that much behind a very slow line. No name that goes to a proxy, and no .onion name, goes to a resolver.
+  HttpTransfer(Egress egress, Milliseconds patience);
   HttpTransfer(const HttpTransfer&) = delete;
   HttpTransfer& operator=(const HttpTransfer&) = delete;
 
@@ -34,9 +33,15 @@ class HttpTransfer {
   CURL* prepare(const Url& base, std::string_view path, Clock::time_point deadline,
                 std::size_t largest_bytes = kLargestDownloadBytes);
 
+  // Whether the request that has just ended is to be run again as it is. Some HTTP proxies, such as Tor's, take only
+  // CONNECT, and others allow that only for HTTPS. So it is tried once the proxy has turned a plain request away.
+  bool turns_to_tunnel(CURLcode result);
+  CURLcode perform();  // Runs the prepared request on this thread.
+
   long status(CURLcode result) const;  // Of the finished request. Throws Error, naming the URL, if it got no answer.
-  std::string stated_cause() const;    // In a node's error body. Empty if the body is another's.
-  std::string cause() const;           // Of a status other than 200.
+  std::string failure(CURLcode result) const;  // Why it got none, without the URL.
+  std::string stated_cause() const;            // In a node's error body. Empty if the body is another's.
+  std::string cause() const;                   // Of a status other than 200.
   std::optional<Seconds> retry_after() const;  // If the server is busy, and says for how long.
   std::optional<WallTime> date() const;
   std::string answering_host() const;     // After any redirects.
@@ -53,14 +58,15 @@ class HttpTransfer {
   template <void (HttpTransfer::*Take)(std::string_view)>
   static std::size_t take(char* bytes, std::size_t one, std::size_t size, void* self);
   static int refuse_onion(void* resolver, void* reserved, void* self);
-  void follow_environment(bool is_exempt);
   void take_header(std::string_view line);
   void take_body(std::string_view bytes);
   long answered() const;
   std::string text_about(CURLINFO what) const;
 
+  Egress egress_;
   Milliseconds patience_;
-  std::string proxy_;
+  Egress::Way way_;
+  bool tunnels_ = false;
   Url url_;
   std::string body_;
   std::size_t largest_bytes_ = 0;

@@ -3,7 +3,6 @@
 #include <curl/curl.h>
 
 #include <algorithm>
-#include <boost/algorithm/string.hpp>
 #include <memory>
 
 #include "base/error.h"
@@ -51,28 +50,6 @@ std::string port_of(const std::string& url) { return part_of(url, CURLUPART_PORT
 bool has_path(const std::string& url) { return part_of(url, CURLUPART_PATH).size() > 1; }
 
 bool names_onion(const std::string& url) { return host_of(url).ends_with(".onion"); }
-
-std::string proxy_url(const std::string& proxy) {
-  const std::size_t scheme_end = proxy.find("://");
-  if (scheme_end == std::string::npos) return "socks5h://" + proxy;
-  if (!is_socks(proxy)) return proxy;
-  return (boost::istarts_with(proxy, "socks5") ? "socks5h" : "socks4a") + proxy.substr(scheme_end);
-}
-
-bool is_socks(std::string_view proxy) {
-  return std::ranges::any_of(std::array{"socks://", "socks4://", "socks4a://", "socks5://", "socks5h://"},
-                             [&](const char* scheme) { return boost::istarts_with(proxy, scheme); });
-}
-
-std::string proxy_in_environment(const std::string& scheme) {
-  const bool is_https = scheme == "https";
-  for (const char* name :
-       {is_https ? "https_proxy" : "http_proxy", is_https ? "HTTPS_PROXY" : "", "all_proxy", "ALL_PROXY"}) {
-    const char* proxy = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): libcurl does the same.
-    if (proxy != nullptr && *proxy != '\0') return proxy;
-  }
-  return "";
-}
 
 bool names_loopback(const std::string& url) {
   const std::string host = part_of(url, CURLUPART_HOST);

@@ -18,10 +18,4 @@ bool names_loopback(const std::string& url);
 bool has_path(const std::string& url);
 bool names_onion(const std::string& url);
 
-// A bare HOST:PORT is SOCKS5. Every kind of SOCKS becomes the one in which the proxy resolves names, and not this
-// machine.
-std::string proxy_url(const std::string& proxy);
-bool is_socks(std::string_view proxy);                        // By its scheme.
-std::string proxy_in_environment(const std::string& scheme);  // The one that libcurl would take, or empty.
-
 }  // namespace driftway
