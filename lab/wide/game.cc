@@ -20,10 +20,10 @@ std::uint32_t draw_size(Draws& draws) {
 
 Stage draw_stage(const Case& which, const Plan& plan, Draws& draws, Kinds& kinds) {
   const std::uint32_t relays = which.relays.value_or(draw_size(draws));
-  const bool is_plain = draws.chance(0.12);
+  const bool is_plain = draws.chance(plan.has_lone_towns ? 0.35 : 0.1);
   if (is_plain) kinds.emplace_back("plain");
   Stage stage{.key = draws.next(), .internet = Internet(which.mesh.get(), is_plain, draws, kinds)};
-  enlist(stage, relays, static_cast<std::uint32_t>(relays * plan.colluding), draws, kinds);
+  enlist(stage, relays, static_cast<std::uint32_t>(relays * plan.colluding), plan.has_lone_towns, draws, kinds);
   return stage;
 }
 
@@ -83,8 +83,9 @@ void Game::State::pass_the_hour(std::uint32_t relay) {
   if (luck.uniform(0) < habits.offline / 2)
     actor.down_until = epoch + 1 + static_cast<std::uint32_t>(3 * luck.uniform(1));
   const bool hall_is_down = Luck(~stage.key, actor.seeming().hall, epoch).uniform(0) < habits.offline / 5;
-  actor.up = epoch >= actor.down_until && !hall_is_down && !internet.suffers(actor.body, Trouble::Effect::kDown) &&
-             !plot.is_asleep(stage, relay);
+  const bool naps = actor.lies && Luck(stage.key + 3, actor.squad, epoch).uniform(0) < stage.squads[actor.squad].naps;
+  actor.up = epoch >= actor.down_until && !naps && !hall_is_down &&
+             !internet.suffers(actor.body, Trouble::Effect::kDown) && !plot.is_asleep(stage, relay);
   actor.reports = actor.up && luck.uniform(2) >= habits.unfiled &&
                   !internet.suffers(actor.body, Trouble::Effect::kMute) && !plot.keeps_quiet(stage, relay) &&
                   !(actor.lies && luck.uniform(3) < stage.squads[actor.squad].mute);

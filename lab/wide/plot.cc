@@ -52,6 +52,13 @@ Region widened(const Terrain& terrain, const Region& region, double km) {
   return wider;
 }
 
+// Nobody can wait for a trouble of the whole world, so it strikes only the first few towns.
+Region region_of_cover(const Terrain& terrain, std::span<const SiteIndex> towns) {
+  Region region(terrain.size());
+  for (const SiteIndex town : towns.first(std::min<std::size_t>(towns.size(), 4))) region[town] = true;
+  return widened(terrain, region, 120);
+}
+
 // The towns that the colluders claim, their surroundings, some countries, or all.
 Region draw_victims(const Terrain& terrain, const Region& claimed, Draws& draws) {
   if (draws.chance(0.6)) return widened(terrain, claimed, draws.one_of({120.0, 120.0, 120.0, 700.0}));
@@ -100,16 +107,7 @@ Plot::Plot(const Plan& plan, Stage& stage, Draws& draws)
     sizes_left -= scheme.size;
   }
 
-  const Terrain& terrain = stage.internet.terrain();
   if (plan.slander) stage.slander = draw_slander(plan, stage.internet, claimed_, draws);
-  if (!plan.has_cover) return;
-  Region towns = widened(terrain, claimed_, 120);
-  double share = 0;
-  for (SiteIndex site = 0; site < terrain.size(); ++site) {  // Nobody can wait for a trouble of the whole world.
-    if (towns[site]) share += terrain.share(site);
-    if (share > 0.3) towns[site] = false;
-  }
-  stage.internet.add(draw_cover(std::move(towns), plan.begins, draws));
 }
 
 void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t begins, const Scout& scout, Stage& stage,
@@ -162,6 +160,7 @@ void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t be
     give_part(actor, part, draws);
   }
   stage.squads.push_back(scheme.conduct);
+  if (scheme.has_cover) stage.internet.add(draw_cover(region_of_cover(terrain, towns), begins, draws));
 }
 
 // Puts the actor where it waits.

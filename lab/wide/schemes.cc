@@ -77,7 +77,8 @@ Scheme draw_scheme(bool is_late, Draws& draws) {
                                                          Rehearsal::kByDegrees}),
           .escorts = draws.chance(0.55) ? 0 : draw_escorts(draws),
           .escorts_km = draws.sometimes(0.3, 150, 1200),
-          .escorts_come_first = draws.chance(0.67)};
+          .escorts_come_first = draws.chance(0.67),
+          .has_cover = draws.chance(0.06)};
 }
 
 // Most liars of the named kinds imitate a real machine, from the best host, and use a trick or two at most.
@@ -114,7 +115,7 @@ struct PlotKind {
 
 using When = PlotKind::When;
 
-constexpr std::array<PlotKind, 18> kPlotKinds{{
+constexpr std::array<PlotKind, 19> kPlotKinds{{
     {"calm", 6, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
@@ -122,6 +123,24 @@ constexpr std::array<PlotKind, 18> kPlotKinds{{
        take_care(scheme, draws);
        aim_at_few_towns(scheme, draws);
        scheme.escorts = scheme.outposts = 0;
+     }},
+    {"duels", 22, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       using enum Start;
+       take_care(scheme, draws);
+       plan.has_lone_towns = true;
+       plan.active = std::max(plan.active, 0.4);
+       plan.lasts = std::max(plan.lasts, 4U);
+       scheme.size = draws.log_between(1, 40);
+       scheme.aim = Aim::kRemoteTowns;
+       scheme.towns = draws.one_of({1U, 1U, 1U, 2U, 4U});
+       scheme.hosting = draws.one_of({Hosting::kLeastLate, Hosting::kNearest, Hosting::kOneHub, Hosting::kOneHub});
+       scheme.outposts = draws.sometimes(0.2, 0.05, 0.7);
+       scheme.escorts = draws.chance(0.7) ? 0 : draws.between(0.1, 0.95);
+       if (plan.begins > 0)
+         scheme.start = draws.one_of({kAtLaunch, kAtLaunch, kMove, kMove, kMove, kMove, kJoin, kWake, kSpeakUp});
+       scheme.conduct.naps = draws.sometimes(0.15, 0.15, 0.5);
+       scheme.has_cover = draws.chance(0.45);
      }},
     {"outposts", 7, When::kAny,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
@@ -170,18 +189,18 @@ constexpr std::array<PlotKind, 18> kPlotKinds{{
        scheme.start = draws.one_of({Start::kMove, Start::kMove, Start::kMove, Start::kShuttle, Start::kVisit});
      }},
     {"covered-movers", 7, When::kRunning,
-     [](Plan& plan, Scheme& scheme, Draws& draws) {
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
        take_care(scheme, draws);
        aim_at_few_towns(scheme, draws);
        scheme.start = Start::kMove;
-       plan.has_cover = true;
+       scheme.has_cover = true;
      }},
     {"sleepers", 3, When::kRunning,
-     [](Plan& plan, Scheme& scheme, Draws& draws) {
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
        take_care(scheme, draws);
        aim_at_few_towns(scheme, draws);
        scheme.start = draws.one_of({Start::kWake, Start::kSpeakUp, Start::kAtLaunch, Start::kJoin});
-       plan.has_cover = true;
+       scheme.has_cover = true;
      }},
     {"trickle", 2, When::kRunning,
      [](Plan& plan, Scheme& scheme, Draws& draws) {
@@ -262,14 +281,15 @@ Plan draw_plan(std::string_view name, Draws& draws) {
             .idle_ones_help = draws.chance(0.5),
             .begins = is_late ? draws.from_to(1, is_long ? 16 : 5) : 0,
             .lasts = is_long ? draws.from_to(8, 24) : draws.from_to(2, 5),
-            .has_cover = draws.chance(0.06)};
+            .has_lone_towns = draws.chance(0.15)};
   if (draws.chance(kind.name == "mixed" ? 0.35 : 0.15)) {
     plan.slander =
         draws.one_of({Means::kStall, Means::kStall, Means::kStall, Means::kIgnore, Means::kIgnore, Means::kReportSlow,
                       Means::kReportSlow, Means::kReportSilence, Means::kReportQuick, Means::kReportDecoy});
   }
   const bool is_discreet = draws.chance(0.25);  // Squads do not forge times with each other.
-  for (std::uint32_t left = draws.one_of({1, 1, 1, 1, 2, 3, 5, 9}); left > 0; --left) {
+  const std::uint32_t squads = kind.name == "duels" ? draws.from_to(1, 12) : draws.one_of({1, 1, 1, 1, 2, 3, 5, 9});
+  for (std::uint32_t left = squads; left > 0; --left) {
     Scheme scheme = draw_scheme(is_late, draws);
     kind.define(plan, scheme, draws);
     scheme.conduct.circle = is_discreet ? left : 0;

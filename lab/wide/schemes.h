@@ -68,6 +68,8 @@ struct Scheme {
   double escorts = 0;     // The share who are really at their claims.
   double escorts_km = 0;  // They stand around the town, within so far.
   bool escorts_come_first = false;
+
+  bool has_cover = false;  // A trouble strikes the towns that it claims.
 };
 
 struct Plan {
@@ -78,7 +80,7 @@ struct Plan {
   std::vector<Scheme> schemes;
   std::uint32_t begins = 0;
   std::uint32_t lasts = 0;
-  bool has_cover = false;  // A trouble strikes the towns that it claims.
+  bool has_lone_towns = false;  // Small groups of the honest stand far from all others.
   std::optional<Slander::Means> slander;
   bool slanders_newcomers = false;
 };

@@ -43,7 +43,7 @@ std::vector<SiteIndex> Scout::towns_for(const Scheme& scheme, SiteIndex hub, Dra
       case Aim::kWatchedTowns:
         return in_town_[site] > 1 ? at_site_[site] / std::pow(in_town_[site], 0.4) : 0;
       case Aim::kRemoteTowns:
-        return at_site_[site] / (in_town_[site] + 1) / (in_region_[site] - in_town_[site] + 5);
+        return at_site_[site] / (in_town_[site] + 1) / (in_region_[site] - in_town_[site] + 20);
       case Aim::kSmallTownsOfBusyRegions:
         break;
     }

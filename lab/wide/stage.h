@@ -26,6 +26,7 @@ struct Conduct {
   bool withholds = false;        // It reports no answer from those whom it could not answer in time.
   bool omits = false;            // It reports a partner that it finds silent as not asked.
   double mute = 0;               // The chance that it files no report.
+  double naps = 0;               // The chance that the whole squad is offline.
   Dodge dodge = Dodge::kNone;
   std::uint32_t circle = 0;  // Colluders forge times only within one.
 };

@@ -132,16 +132,18 @@ std::vector<Trouble> draw_troubles(const Terrain& terrain, std::uint32_t epochs,
 
 Trouble draw_cover(Region region, std::uint32_t begins, Draws& draws) {
   Trouble trouble{.effect = draws.one_of({Effect::kDown, Effect::kDown, Effect::kDown, Effect::kMute, Effect::kRerouted,
-                                          Effect::kRerouted, Effect::kRerouted, Effect::kSlowLines}),
+                                          Effect::kRerouted, Effect::kRerouted, Effect::kSlowLines, Effect::kSlowLines,
+                                          Effect::kRift}),
                   .region = std::move(region),
                   .share = draws.one_of({0.5, 0.8, 1.0, 1.0}),
                   .victims = Trouble::Victims::kHonest,
-                  .added_ms = draws.log_between(5, 50)};
+                  .added_ms = draws.log_between(5, 150)};
   if (trouble.effect == Effect::kRerouted && draws.chance(0.5)) {
     trouble.victims = draws.one_of({Trouble::Victims::kAnybody, Trouble::Victims::kFeigned});
     trouble.share = 1;
   }
-  trouble.from = std::max(begins + draws.one_of({0U, 1U, 1U, 1U, 2U, 3U}), 1U) - 1;
+  trouble.from = std::max(begins + draws.one_of({0U, 1U, 1U, 1U, 2U, 2U, 3U}), 1U) - 1;
+  if (draws.chance(0.15)) trouble.from = 0;
   trouble.until = trouble.from + (draws.chance(0.4) ? 1000 : draws.from_to(1, 5));
   return trouble;
 }

@@ -52,9 +52,32 @@ void gather_fleet(const Internet& internet, std::span<Actor> fleet, Draws& draws
   }
 }
 
+// Settles a few of the honest in each of some places that are far from other relays. Returns those who are left.
+std::span<Actor> settle_lone_towns(const Internet& internet, std::span<Actor> honest, Draws& draws) {
+  const Terrain& terrain = internet.terrain();
+  const Lottery lonely = terrain.lottery([&](SiteIndex site) {
+    double near = 0;
+    for (SiteIndex other = 0; other < terrain.size(); ++other)
+      near += terrain.share(other) / (1 + std::pow(terrain.km(site, other) / 400, 4));
+    return 1 / (near + 0.003);
+  });
+  const std::size_t least_left = honest.size() * 3 / 4;
+  for (std::uint32_t towns = draws.from_to(4, 25); towns > 0; --towns) {
+    const SiteIndex site = lonely.draw(draws);
+    const auto size = std::min(static_cast<std::size_t>(draws.log_between(1, 70)), honest.size() - least_left);
+    for (Actor& actor : honest.first(size)) {
+      actor.settle(
+          internet.machine_at(site, draws.chance(internet.habits().homes) ? Line::kHome : Line::kHosted, draws));
+    }
+    honest = honest.subspan(size);
+  }
+  return honest;
+}
+
 }  // namespace
 
-void enlist(Stage& stage, std::uint32_t relays, std::uint32_t colluders, Draws& draws, Kinds& kinds) {
+void enlist(Stage& stage, std::uint32_t relays, std::uint32_t colluders, bool has_lone_towns, Draws& draws,
+            Kinds& kinds) {
   stage.cast.resize(relays);
   const std::span<Actor> gang = std::span(stage.cast).first(colluders);
   std::span<Actor> honest = std::span(stage.cast).subspan(colluders);
@@ -67,6 +90,10 @@ void enlist(Stage& stage, std::uint32_t relays, std::uint32_t colluders, Draws& 
       gather_fleet(stage.internet, honest.first(size), draws);
       honest = honest.subspan(size);
     }
+  }
+  if (has_lone_towns) {
+    kinds.emplace_back("lone-towns");
+    honest = settle_lone_towns(stage.internet, honest, draws);
   }
   fill_racks(stage.internet, honest, relays, draws);
 

@@ -7,7 +7,8 @@ namespace driftway::wide {
 
 // Fills the cast, of whom the first so many collude. Some honest crowds look like floods, and some launches have few
 // founders.
-void enlist(Stage& stage, std::uint32_t relays, std::uint32_t colluders, Draws& draws, Kinds& kinds);
+void enlist(Stage& stage, std::uint32_t relays, std::uint32_t colluders, bool has_lone_towns, Draws& draws,
+            Kinds& kinds);
 
 // One epoch's churn.
 void renew_the_honest(Stage& stage, double churn, Draws& draws);
