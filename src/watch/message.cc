@@ -49,21 +49,36 @@ std::vector<Paragraph> paragraphs_of(const std::vector<Change>& changes) {
   return paragraphs;
 }
 
-}  // namespace
-
-std::string Message::subject() const {
-  if (event == kNoVerdict) return "No fresh verdict can be had";
-  if (event == kVerdictAgain) return "Fresh verdicts are back";
-  if (event == kForgot) return "driftway-audit watch has lost its record";
-  if (event == kTest) return "A test of driftway-audit watch";
-  const std::string lost = headline(relays, kLost);
-  const std::string regained = headline(relays, kRegained);
+std::string plain_subject(const Message& message) {
+  if (message.event == kNoVerdict) return "No fresh verdict can be had";
+  if (message.event == kVerdictAgain) return "Fresh verdicts are back";
+  if (message.event == kForgot) return "driftway-audit watch has lost its record";
+  if (message.event == kTest) return "A test of driftway-audit watch";
+  const std::string lost = headline(message.relays, kLost);
+  const std::string regained = headline(message.relays, kRegained);
   return lost + (lost.empty() || regained.empty() ? "" : ", and ") + regained;
 }
 
+}  // namespace
+
+// Under its own id, a receiver that remembers ids would take it for a repeat.
+Message Message::shortened() const {
+  Message message = *this;
+  message.id += "-short";
+  message.note = "The whole message was refused. It is in watch's output.";
+  message.is_short = true;
+  return message;
+}
+
+std::string Message::subject() const { return (is_late ? "Late: " : "") + plain_subject(*this); }
+
 std::string Message::text() const {
   std::string text = subject() + "\n";
+  if (is_late) text += fmt::format("\nThis is from {}. Later messages came before it, and may outdate it.\n", time);
   if (!note.empty()) text += "\n" + note + "\n";
+  if (overtaken > 0)
+    text += fmt::format("\nEarlier messages that were refused, and are in watch's output: {}.\n", overtaken);
+  if (is_short) return text;
   std::size_t named = 0;
   for (const auto& [first, ids] : paragraphs_of(relays)) {
     const std::size_t shown = std::min(ids.size(), kMostIdsInText - named);
@@ -83,6 +98,7 @@ std::string Message::text() const {
 
 std::string Message::json() const {
   nlohmann::json fields = *this;
+  if (is_short) fields["relays"].clear();
   fields["subject"] = subject();
   fields["text"] = text();
   return fields.dump() + "\n";

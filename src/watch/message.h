@@ -36,6 +36,12 @@ struct Message {
   std::string note;         // All the text of a message without changes.
   std::vector<Change> relays;
 
+  // Of one delivery, and not saved:
+  std::size_t overtaken = 0;  // How many earlier messages the channel has not taken.
+  bool is_late = false;       // It has taken a later one.
+  bool is_short = false;
+
+  Message shortened() const;    // For a channel that refuses the whole. It keeps the subject, and names no relay.
   std::string subject() const;  // One line.
   std::string text() const;     // The subject and the rest. It is cut to fit in a variable of the environment.
   std::string json() const;     // One line, with the two above and every change.

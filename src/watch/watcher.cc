@@ -7,7 +7,7 @@
 namespace driftway::watch {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Condition, status, reason)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Watcher::Owed, message, channels)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Watcher::Owed, message, channels, overtaken_on)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Watcher::Memory, format, network, epoch, closed_at_ms, fresh_until_ms, lacks_verdict,
                                    relays, waiting, owed)
 
@@ -177,15 +177,18 @@ void Watcher::post(std::string event, WallTime now, std::string note, std::vecto
   memory_.owed.push_back({std::move(message), settings_.channels});
 }
 
-const Message* Watcher::next_for(const std::string& channel) const {
-  const auto first =
-      std::ranges::find_if(memory_.owed, [&](const Owed& each) { return each.channels.contains(channel); });
-  return first == memory_.owed.end() ? nullptr : &first->message;
+std::vector<const Watcher::Owed*> Watcher::owed_to(const std::string& channel) const {
+  std::vector<const Owed*> owed;
+  for (const Owed& each : memory_.owed) {
+    if (each.channels.contains(channel)) owed.push_back(&each);
+  }
+  return owed;
 }
 
-void Watcher::delivered(const std::string& channel) {
+void Watcher::delivered(const std::string& channel, const std::string& id) {
   for (Owed& each : memory_.owed) {
-    if (each.channels.erase(channel) != 0) break;
+    if (each.message.id == id && each.channels.erase(channel) != 0) break;
+    if (each.channels.contains(channel)) each.overtaken_on.insert(channel);
   }
   std::erase_if(memory_.owed, [](const Owed& each) { return each.channels.empty(); });
 }

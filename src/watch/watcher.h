@@ -22,7 +22,7 @@ class Watcher {
  public:
   struct Settings {
     Watched relays;
-    std::set<std::string> channels;  // Each is owed every message from now on, in order.
+    std::set<std::string> channels;  // Each is owed every message from now on.
     // A machine that dies or returns within an epoch may leave only some of its relays changed in that verdict. So that
     // it makes one message, such a change waits for the next verdict, unless this is set.
     bool tells_at_once = false;
@@ -30,6 +30,7 @@ class Watcher {
   struct Owed {
     Message message;
     std::set<std::string> channels;
+    std::set<std::string> overtaken_on;  // Those that have taken a later message first.
   };
   struct Memory {
     int format = 1;
@@ -60,8 +61,8 @@ class Watcher {
   void test(WallTime now);
   void tell_of_lost_record(WallTime now);
 
-  const Message* next_for(const std::string& channel) const;  // Null if it has had them all.
-  void delivered(const std::string& channel);                 // That message.
+  std::vector<const Owed*> owed_to(const std::string& channel) const;  // Oldest first.
+  void delivered(const std::string& channel, const std::string& id);
   std::size_t undelivered() const;  // To the channels of this run. One that is left out keeps its messages.
 
  private:

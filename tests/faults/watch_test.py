@@ -111,6 +111,16 @@ class WatchTest(NetworkTest):
         run(*self.once(*hook))
         self.assertEqual(told.read_text().split(), ["lost", "regained"])
 
+    def test_a_refused_message_holds_up_no_later_one_and_is_not_lost(self):
+        self.miss_a_loss()
+        told = self.folder / "told"
+        tell = f'echo "$DRIFTWAY_SUBJECT" >> {told}'
+        self.assertEqual(attempt(*self.once("--hook", f'[ "$DRIFTWAY_EVENT" != lost ] && {tell}')).returncode, 1)
+        self.assertRegex(told.read_text(), "^1 relay regained verification\n$")
+        run(*self.once("--hook", f'! grep -q n5r0 "$DRIFTWAY_FILE" && {tell}'))
+        run(*self.once("--hook", tell))
+        self.assertRegex(told.read_text(), "^.*\nLate: 1 relay lost verification.*\n$")
+
     def test_a_kill_while_it_looks_back_loses_no_message(self):
         node = self.miss_a_loss()
 

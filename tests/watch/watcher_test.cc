@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "watch/rounds.h"
+
 namespace driftway::watch {
 namespace {
 
@@ -27,8 +29,8 @@ class WatcherTest : public testing::Test {
   void restart() { watcher = Watcher(settings, watcher.saved()); }
   std::vector<std::string> told(const std::string& channel = "hook") {
     std::vector<std::string> subjects;
-    for (; watcher.next_for(channel) != nullptr; watcher.delivered(channel)) {
-      last = *watcher.next_for(channel);
+    for (; !watcher.owed_to(channel).empty(); watcher.delivered(channel, last.id)) {
+      last = watcher.owed_to(channel).front()->message;
       subjects.push_back(last.subject());
     }
     restart();
@@ -66,7 +68,7 @@ TEST_F(WatcherTest, ARunThatBeganAmongVerdictsThatCannotBeHadShowsALoss) {
   }
   watcher.infer_changes_before(verdict, {});
   watcher.see(verdict, {}, {});
-  EXPECT_THAT(watcher.next_for("hook")->text(), HasSubstr("up to epoch 4\n  \"a2\""));
+  EXPECT_THAT(watcher.owed_to("hook").at(0)->message.text(), HasSubstr("up to epoch 4\n  \"a2\""));
   EXPECT_THAT(told(),
               ElementsAre("1 relay of a lost verification (in-a-missed-verdict)", "3 relays regained verification"));
   EXPECT_THAT(last.text(), HasSubstr("from epoch 5\n  \"a2\""));
@@ -131,10 +133,79 @@ TEST_F(WatcherTest, EachChannelIsOwedAMessageUntilItHasTakenIt) {
   EXPECT_EQ(told().size(), 2);
   const std::string id = last.id;
   EXPECT_EQ(watcher.undelivered(), 2);
-  EXPECT_NE(watcher.next_for("webhook")->id, id);
+  EXPECT_NE(watcher.owed_to("webhook").at(0)->message.id, id);
   EXPECT_THAT(told("webhook"), ElementsAre(HasSubstr("lost"), HasSubstr("regained")));
   EXPECT_EQ(last.id, id);
   EXPECT_THAT(watcher.memory().owed, IsEmpty());
+}
+
+class RoundsTest : public WatcherTest {
+ protected:
+  // The subjects of what the hook takes in that time, with a star for a short form.
+  std::vector<std::string> taken_in(Seconds span, const std::function<bool(const Message&)>& takes) {
+    std::vector<std::string> subjects;
+    for (const SteadyTime end = now + span; now < end; now += Milliseconds{100}) {
+      const std::optional<Message> message = rounds.next(watcher, now);
+      if (!message) continue;
+      ++offers;
+      const bool is_taken = takes(*message);
+      if (is_taken) subjects.push_back(message->subject() + (message->is_short ? "*" : ""));
+      if (is_taken) last = *message;
+      rounds.ended(watcher, is_taken, now);
+      restart();
+    }
+    return subjects;
+  }
+  static bool all(const Message& /*message*/) { return true; }
+  static bool none(const Message& /*message*/) { return false; }
+
+  const std::string lost = "2 relays of a lost verification (offline)";
+  const std::string regained = "2 relays of a regained verification";
+  Rounds rounds{"hook"};
+  SteadyTime now;
+  int offers = 0;
+};
+
+TEST_F(RoundsTest, AMessageThatIsTooLongGoesInShortAndTheNextFollows) {
+  see(1, {kOffline, kOffline, kSupported, kSupported});
+  see(2, well);
+  const auto fits = [](const Message& message) { return message.event != kLost || !message.json().contains("\"a1"); };
+  EXPECT_THAT(taken_in(Seconds{5}, fits), ElementsAre(lost + "*", regained));
+  EXPECT_THAT(watcher.owed_to("hook"), IsEmpty());
+}
+
+TEST_F(RoundsTest, AMessageThatIsRefusedInEveryFormHoldsUpNoneAndIsKept) {
+  const auto no_loss = [](const Message& message) { return message.event != kLost; };
+  see(1, {kOffline, kOffline, kSupported, kSupported});
+  EXPECT_THAT(taken_in(kHour, no_loss), IsEmpty());
+  EXPECT_LT(offers, 50);
+  see(2, well);
+  EXPECT_THAT(taken_in(Seconds{1}, no_loss), ElementsAre(regained));
+  EXPECT_THAT(last.text(), HasSubstr("Earlier messages that were refused"));
+  rounds = Rounds("hook");
+  EXPECT_THAT(taken_in(Seconds{1}, all), ElementsAre("Late: " + lost));
+}
+
+TEST_F(RoundsTest, AnOutageKeepsTheOrderThoughANewMessageComesInAPause) {
+  see(1, {kOffline, kOffline, kSupported, kSupported});
+  see(2, well);
+  taken_in(kHour, none);
+  see(3, {kOffline, kOffline, kSupported, kSupported});
+  EXPECT_THAT(taken_in(Seconds{1}, all), ElementsAre(lost, regained, lost));
+}
+
+TEST_F(RoundsTest, AnOutageThatEndsAtAnyOfferLosesNoWholeMessage) {
+  for (std::uint32_t failures = 0; failures < 16; ++failures) {
+    see(2 * failures + 1, {kOffline, kOffline, kSupported, kSupported});
+    see(2 * failures + 2, well);
+    offers = 0;
+    const auto subjects =
+        taken_in(kHour, [&](const Message& /*message*/) { return std::cmp_greater(offers, failures); });
+    EXPECT_THAT(subjects, testing::Contains(regained)) << failures;
+    EXPECT_THAT(subjects, testing::Contains(testing::AnyOf(lost, "Late: " + lost))) << failures;
+    const auto loss = std::ranges::find(subjects, lost);
+    EXPECT_TRUE(loss == subjects.end() || loss < std::ranges::find(subjects, regained)) << failures;
+  }
 }
 
 TEST_F(WatcherTest, TheLackOfAFreshVerdictIsToldOnceAndHoldsNothingBack) {
@@ -173,7 +244,7 @@ TEST_F(WatcherTest, TwoOutagesHaveDifferentIdsThoughNeitherWasSaved) {
   Watcher after_a_restart(settings, watcher.saved());
   watcher.check_freshness(client::Cause::kNoVerdict, WallTime{4 * kHour});
   after_a_restart.check_freshness(client::Cause::kNoVerdict, WallTime{9 * kHour});
-  EXPECT_NE(after_a_restart.next_for("hook")->id, watcher.next_for("hook")->id);
+  EXPECT_NE(after_a_restart.owed_to("hook").at(0)->message.id, watcher.owed_to("hook").at(0)->message.id);
 }
 
 TEST_F(WatcherTest, ARelaunchedNetworkCountsItsEpochsAfresh) {

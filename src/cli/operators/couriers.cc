@@ -6,16 +6,12 @@
 #include <future>
 #include <thread>
 
-#include "base/clock.h"
 #include "cli/common/hook.h"
 #include "cli/operators/commands.h"
 #include "http/client/post.h"
 
 namespace driftway {
 namespace {
-
-constexpr Seconds kFirstPauseOfCourier{1};
-constexpr Seconds kLongestPauseOfCourier{300};
 
 // Runs a delivery that blocks, and that throws if it fails.
 class ThreadCourier final : public Courier {
@@ -24,23 +20,20 @@ class ThreadCourier final : public Courier {
 
   ThreadCourier(const char* name, Deliver deliver) : name_(name), deliver_(std::move(deliver)) {}
 
-  Progress carry(const watch::Message& message) override {
-    const SteadyTime now = SystemClock().now().steady;
-    if (!outcome_.valid()) {
-      if (now < retry_at_) return Progress::kFailed;
-      std::packaged_task<void(const watch::Message&)> task(deliver_);
-      outcome_ = task.get_future();
-      std::thread(std::move(task), message).detach();  // A pipe that nobody reads must not keep watch from ending.
-    }
+  void send(const watch::Message& message) override {
+    std::packaged_task<void(const watch::Message&)> task(deliver_);
+    outcome_ = task.get_future();
+    std::thread(std::move(task), message).detach();  // A pipe that nobody reads must not keep watch from ending.
+  }
+
+  Progress progress() override {
     if (outcome_.wait_for(Seconds{}) != std::future_status::ready) return Progress::kOnItsWay;
     try {
       outcome_.get();
     } catch (const std::exception& cause) {
       tell("{} failed: {}", name_, cause.what());
-      retry_at_ = now + std::exchange(pause_, std::min(2 * pause_, kLongestPauseOfCourier));
       return Progress::kFailed;
     }
-    pause_ = kFirstPauseOfCourier;
     return Progress::kDelivered;
   }
 
@@ -48,8 +41,6 @@ class ThreadCourier final : public Courier {
   const char* name_;
   Deliver deliver_;
   std::future<void> outcome_;
-  SteadyTime retry_at_;
-  Seconds pause_ = kFirstPauseOfCourier;
 };
 
 class HookCourier final : public Courier {
@@ -57,17 +48,18 @@ class HookCourier final : public Courier {
   HookCourier(std::string command, WatchFolder& folder, std::string file)
       : hook_(std::move(command)), folder_(folder), file_(std::move(file)) {}
 
-  Progress carry(const watch::Message& message) override {
-    if (std::exchange(carried_, message.id) != message.id) {
-      hook_.call({{"DRIFTWAY_ID", message.id},
-                  {"DRIFTWAY_EVENT", message.event},
-                  {"DRIFTWAY_EPOCH", std::to_string(message.epoch)},
-                  {"DRIFTWAY_RELAYS", std::to_string(message.relays.size())},
-                  {"DRIFTWAY_SUBJECT", message.subject()},
-                  {"DRIFTWAY_MESSAGE", message.text()},
-                  {"DRIFTWAY_FILE", file_with(message.json())}});
-    }
-    hook_.tend();
+  void send(const watch::Message& message) override {
+    hook_.call({{"DRIFTWAY_ID", message.id},
+                {"DRIFTWAY_EVENT", message.event},
+                {"DRIFTWAY_EPOCH", std::to_string(message.epoch)},
+                {"DRIFTWAY_RELAYS", std::to_string(message.relays.size())},
+                {"DRIFTWAY_SUBJECT", message.subject()},
+                {"DRIFTWAY_MESSAGE", message.text()},
+                {"DRIFTWAY_FILE", file_with(message.json())}});
+  }
+
+  Progress progress() override {
+    if (hook_.is_running()) hook_.tend();
     if (hook_.is_running()) return Progress::kOnItsWay;
     return hook_.has_failed() ? Progress::kFailed : Progress::kDelivered;
   }
@@ -84,7 +76,6 @@ class HookCourier final : public Courier {
   WatchFolder& folder_;
   std::string file_;
   Descriptor in_memory_{memfd_create("message.json", MFD_CLOEXEC)};
-  std::string carried_;  // A message's id.
 };
 
 }  // namespace

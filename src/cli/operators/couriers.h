@@ -16,8 +16,8 @@ class Courier {
 
   virtual ~Courier() = default;
 
-  // Call it with the same message until that is delivered. A failure is told of, and tried again after a pause.
-  virtual Progress carry(const watch::Message& message) = 0;
+  virtual void send(const watch::Message& message) = 0;  // One try, once the last has ended.
+  virtual Progress progress() = 0;                       // Of that try. It tells of a failure.
 };
 
 std::unique_ptr<Courier> output_courier(std::string format);  // To standard output, as "text", "csv" or "json".

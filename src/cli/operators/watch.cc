@@ -8,6 +8,7 @@
 #include "cli/operators/watch_metrics.h"
 #include "client/follower.h"
 #include "node/logging.h"
+#include "watch/rounds.h"
 
 namespace driftway {
 namespace {
@@ -104,7 +105,7 @@ class WatchRun {
     return is_busy;
   }
 
-  // Waits until each channel has had its messages or has failed, and returns whether all were delivered. Once
+  // Waits until each channel has been offered all its messages, and returns whether all were delivered. Once
   // `is_stopped`, it begins no more. It leaves none under way, which the next run would repeat, unless that hangs.
   bool finish(const std::function<bool()>& is_stopped) {
     std::set<std::string> going_on;
@@ -128,18 +129,23 @@ class WatchRun {
   WallTime by_steady_clock() const { return last_news_at_.wall + (clock_.now().steady - last_news_at_.steady); }
   WallTime now() const { return std::max(clock_.now().wall, by_steady_clock()); }
 
-  // Moves the channel's next message on, without waiting. Returns false if it has none, or has failed.
+  // Moves the channel's round on, without waiting. Returns false once that is over.
   bool carry(const std::string& channel) {
-    const watch::Message* message = watcher_.next_for(channel);
-    if (message == nullptr) return false;
-    const Courier::Progress progress = couriers_.at(channel)->carry(*message);
-    under_way_since_.try_emplace(channel, clock_.now().steady);
-    if (progress != Courier::Progress::kOnItsWay) under_way_since_.erase(channel);
-    if (progress == Courier::Progress::kDelivered) {
-      watcher_.delivered(channel);
-      save();
+    watch::Rounds& rounds = rounds_.try_emplace(channel, channel).first->second;
+    Courier& courier = *couriers_.at(channel);
+    if (!under_way_since_.contains(channel)) {
+      const std::optional<watch::Message> message = rounds.next(watcher_, clock_.now().steady);
+      if (!message) return !rounds.is_over();
+      if (message->is_short)
+        tell("the {} has not taken \"{}\", so it is offered a short form", channel, message->subject());
+      courier.send(*message);
+      under_way_since_[channel] = clock_.now().steady;
     }
-    return progress != Courier::Progress::kFailed;
+    const Courier::Progress progress = courier.progress();
+    if (progress == Courier::Progress::kOnItsWay) return true;
+    under_way_since_.erase(channel);
+    if (rounds.ended(watcher_, progress == Courier::Progress::kDelivered, clock_.now().steady)) save();
+    return true;
   }
 
   watch::Watcher restored(watch::Watcher::Settings settings) const {
@@ -200,6 +206,7 @@ class WatchRun {
   bool is_saved_ = true;
   Seconds longest_delivery_;
   std::map<std::string, SteadyTime> under_way_since_;  // By channel.
+  std::map<std::string, watch::Rounds> rounds_;        // Likewise.
   Couriers couriers_;
   MissedVerdicts missed_;
   watch::Watcher watcher_;
