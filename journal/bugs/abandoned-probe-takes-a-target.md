@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** A probe's status was never read.
 - **Fix.** The addresses of probes that are abandoned or written off, and of decommissioned anchors, name nobody.
 - **Cost.** To judge such a probe from old pings, use a list of that time.
-- **Tests.** `AtlasProbes.ThatAreGoneKeepNoAddress`.
+- **Tests.** `AtlasProbes.ThatAreGoneOrBehindANatKeepNoAddress`.

@@ -60,18 +60,24 @@ StudyRoster roster_of_csv(std::string_view text, std::string_view name, const No
 }
 
 // Pages that were downloaded in turn can overlap. An address that probes share, as behind one router, names none.
-StudyRoster roster_of_atlas(std::string_view text, std::string_view name, const Notice& notice) {
+StudyRoster roster_of_atlas(std::string_view text, std::string_view name, Places use, const Notice& notice) {
   RosterRows rows;
   std::map<std::string, std::set<std::string>> holders;
-  for (const AtlasProbe& probe : parse_atlas_probes(text, name, notice)) {
-    if (rows.try_emplace(probe.id, RosterRow{probe.place}).first->second.claim != probe.place) {
+  ProbeLines lines;
+  for (const AtlasProbe& probe : parse_atlas_probes(text, name, use, notice)) {
+    for (const std::string& alias : probe.aliases) holders[usual_spelling(alias).value_or(alias)].insert(probe.id);
+    if (!probe.place) continue;
+    if (rows.try_emplace(probe.id, RosterRow{*probe.place}).first->second.claim != probe.place) {
       throw Error("{}: probe {} is listed at two places", name, probe.id);
     }
-    for (const std::string& alias : probe.aliases) holders[usual_spelling(alias).value_or(alias)].insert(probe.id);
+    ProbeLine& line = lines[probe.id];
+    line.networks.insert(line.networks.end(), probe.line.networks.begin(), probe.line.networks.end());
+    line.broken |= probe.line.broken;
   }
   StudyRoster roster = roster_of_rows(rows, name);
+  roster.lines = std::move(lines);
   for (const auto& [alias, ids] : holders) {
-    if (ids.size() == 1) roster.ids_by_alias.emplace(alias, *ids.begin());
+    if (ids.size() == 1 && rows.contains(*ids.begin())) roster.ids_by_alias.emplace(alias, *ids.begin());
   }
   const auto is_refused = [](const auto& row) { return claim_problem(row.second.claim).has_value(); };
   if (const auto first = std::ranges::find_if(rows, is_refused); first != rows.end()) {
@@ -116,9 +122,10 @@ std::string read_study_file(const std::filesystem::path& path) {
   return content;
 }
 
-StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& notice) {
+StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& notice, Places use) {
   const std::string text = read_study_file(path);
-  return (is_json_records(text) ? roster_of_atlas : roster_of_csv)(text, path.string(), notice);
+  return is_json_records(text) ? roster_of_atlas(text, path.string(), use, notice)
+                               : roster_of_csv(text, path.string(), notice);
 }
 
 Digest parse_beacon(std::string_view hex) {

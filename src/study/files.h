@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "files/csv_reader.h"
 #include "geo/latency_check.h"
+#include "study/probe_line.h"
 
 namespace driftway {
 
@@ -23,6 +24,7 @@ struct StudyRoster {
   std::vector<std::string> ids;
   std::vector<Claim> claims;
   std::map<std::string, std::string> ids_by_alias;  // Other names that round trips may use, such as addresses.
+  ProbeLines lines;
 
   std::vector<Position> positions() const;
 };
@@ -32,8 +34,11 @@ std::optional<std::string> usual_spelling(const std::string& id);
 
 std::string read_study_file(const std::filesystem::path& path);  // Throws Error unless it is text.
 
+// A place that RIPE Atlas has guessed or disputes can be judged, but not relied on.
+enum class Places : std::uint8_t { kJudged, kReliedOn };
+
 // From CSV or RIPE Atlas. A claim outside its country is kept, with a notice: one bad claim never stops an epoch.
-StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& notice);
+StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& notice, Places use = Places::kReliedOn);
 
 // The time of a ping that got no reply.
 inline constexpr Microseconds kNoReply = Microseconds::max();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/quoted_text.h"
@@ -14,6 +16,7 @@ namespace {
 
 constexpr double kLongestMs = 3'600'000;  // Longer times are read as this.
 constexpr double kNoReplyMs = -1;
+constexpr std::size_t kUsualToRareAddress = 5;
 
 Microseconds positive_time(double milliseconds, std::string_view column) {
   if (milliseconds <= 0) throw Invalid("{} is {}, but a round trip must be positive", column, milliseconds);
@@ -24,7 +27,7 @@ Microseconds positive_time(double milliseconds, std::string_view column) {
 class SampleReader {
  public:
   SampleReader(const StudyRoster& roster, const PingTargets& targets)
-      : hosts_(roster.ids.size()), other_targets_(targets.others), is_sought_(hosts_) {
+      : hosts_(roster.ids.size()), other_targets_(targets.others), lines_(roster.lines), is_sought_(hosts_) {
     index_of_.reserve(roster.ids.size());
     for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) index_of_.emplace(roster.ids[relay], relay);
     for (const auto& [alias, id] : roster.ids_by_alias) index_of_.emplace(alias, std::uint32_t{index_of_.at(id)});
@@ -38,7 +41,8 @@ class SampleReader {
     file_ = {};
     const bool is_atlas = is_json_records(text);
     if (is_atlas) {
-      parse_atlas_pings(text, name, notice, [&](const AtlasPing& ping) { add(ping); });
+      parse_atlas_pings(text, name, lines_, notice, [&](const AtlasPing& ping) { add(ping); });
+      add_pings_by_name(name, notice);
     } else {
       parse_csv(text, name, {{"from", "to", "rtt_ms"}, {"to_country"}}, [&](CsvRow& row) { add(row); });
     }
@@ -94,8 +98,31 @@ class SampleReader {
     };
     const std::string address(ping.target_address);
     const std::string name = usual_spelling(std::string(ping.target_name)).value_or(std::string(ping.target_name));
-    add(ping.probe, rank(name) > rank(address) ? name : address,
-        ping.least_ms ? positive_time(*ping.least_ms, "rtt") : kNoReply, ping.line);
+    const Microseconds time = ping.least_ms ? positive_time(*ping.least_ms, "rtt") : kNoReply;
+    if (rank(name) <= rank(address)) return add(ping.probe, address, time, ping.line);
+    by_name_[{name, address.contains(':')}][address].push_back({ping.probe, "", time, ping.line});
+  }
+
+  // A resolver that filters or lies sends a few probes to some machine near them, whose quick reply would accuse.
+  void add_pings_by_name(std::string_view file, const Notice& notice) {
+    const auto probes_of = [](const auto& address) {
+      const auto probes = std::views::transform(address.second, &Row::from);
+      return std::set<std::string_view>(probes.begin(), probes.end()).size();
+    };
+    for (const auto& [target, by_address] : std::exchange(by_name_, {})) {
+      const std::size_t most = std::ranges::max(std::views::transform(by_address, probes_of));
+      std::size_t astray = 0;
+      for (const auto& address : by_address) {
+        if (probes_of(address) * kUsualToRareAddress < most) {
+          astray += address.second.size();
+          continue;
+        }
+        for (const Row& row : address.second) add(row.from, target.first, row.time, row.line);
+      }
+      if (astray > 0)
+        notice(fmt::format("{}: results ignored in which {} led to an address that few probes got: {}", file,
+                           quoted_text(target.first), astray));
+    }
   }
 
   void add(std::string_view from, std::string_view to, Microseconds time, std::size_t line) {
@@ -136,8 +163,11 @@ class SampleReader {
 
   std::size_t hosts_;
   std::vector<std::string>* other_targets_;
+  const ProbeLines& lines_;
   std::vector<bool> is_sought_;
   boost::unordered_flat_map<std::string, std::uint32_t> index_of_;
+  // By name and whether it is IPv6, and then by address.
+  std::map<std::pair<std::string, bool>, std::map<std::string, std::vector<Row>>> by_name_;
   std::array<Row, 64> batch_;
   std::size_t waiting_ = 0;
   std::vector<LatencySample> samples_;

@@ -12,7 +12,7 @@ StudyEpoch::StudyEpoch(StudySources sources, Notice notice) : sources_(std::move
   if (!sources_.model.empty()) parameters_.model = read_model(sources_.model);
   parameters_.check();
   if (!sources_.beacon) parameters_.least_asked_percent = parameters_.least_answered_percent = 0;
-  if (!sources_.roster.empty()) roster_ = read_study_roster(sources_.roster, notice_);
+  if (!sources_.roster.empty()) roster_ = read_study_roster(sources_.roster, notice_, Places::kJudged);
   if (sources_.trusted.empty()) {
     has_claim_.assign(roster_.ids.size(), true);
     if (!sources_.round_trips.empty()) samples_ = read_pings(sources_.round_trips, roster_, notice_);

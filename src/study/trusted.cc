@@ -34,9 +34,9 @@ std::optional<Claim> claim_in(const StudyRoster& roster, const std::string& id) 
   return roster.claims[found - roster.ids.begin()];
 }
 
-// Only their names. A target's id or address goes before a trusted host's address.
+// Without their places. A target's id or address goes before a trusted host's address.
 StudyRoster names_of_both(const StudyRoster& trusted, const StudyRoster& targets) {
-  StudyRoster both{.ids_by_alias = targets.ids_by_alias};
+  StudyRoster both{.ids_by_alias = targets.ids_by_alias, .lines = trusted.lines};
   std::ranges::set_union(trusted.ids, targets.ids, std::back_inserter(both.ids));
   both.ids_by_alias.insert(trusted.ids_by_alias.begin(), trusted.ids_by_alias.end());
   return both;

@@ -172,6 +172,53 @@ class Atlas(unittest.TestCase):
             (row,) = self.judge(trusted=PROBES, roster=roster, rtts=pings_to(TOWNS[4], PROBES[4]["address_v6"]))
             self.assertEqual((row["id"], row["status"]), (name, "rejected"))
 
+    def status_beside(self, listed, result):
+        """Of a true claim to Frankfurt, when three probes that are listed in Sydney get a reply in 1 ms."""
+        sydney = {"country_code": "AU", "latitude": -33.9, "longitude": 151.2, "address_v4": "203.0.113.9"}
+        quick = {"type": "ping", "dst_addr": TARGET, "dst_name": "a.example", "from": "203.0.7.7", "ttl": 60}
+        (row,) = self.judge(
+            trusted=PROBES + [{"id": n, **sydney, **listed} for n in range(3)],
+            rtts=pings_to(TOWNS[0]) + [{"prb_id": n, **quick, "result": [{"rtt": 1}], **result} for n in range(3)],
+            roster=b"id,country,lat,lon\na.example,DE,50.1,8.7\n",
+        )
+        return row["status"]
+
+    def test_a_place_that_atlas_does_not_vouch_for_rejects_no_true_claim(self):
+        self.assertEqual(self.status_beside({"tags": ["system-ipv4-works"]}, {}), "rejected")
+        slugs = ("system-auto-geoip-country", "system-auto-geoip-city", "system-geoloc-disputed")
+        tagged = [{"tags": [tag]} for slug in slugs for tag in (slug, {"name": "system: Some", "slug": slug})]
+        for listed in [*tagged, {"probe": None}]:
+            with self.subTest(listed):
+                self.assertEqual(self.status_beside(listed, {}), "verified")
+
+    def test_a_result_that_did_not_go_from_the_listed_place_to_the_target_rejects_no_true_claim(self):
+        for listed, result in (
+            ({}, {"from": "198.51.100.1"}),
+            ({"address_v4": None, "prefix_v4": "203.0.113.0/24"}, {"from": "198.51.100.1"}),
+            ({}, {"dst_addr": "198.51.100.1"}),
+            ({}, {"dst_addr": "fd00::1"}),
+            ({}, {"ttl": 255}),
+            ({}, {"result": [{"rtt": 300}, {"rtt": 1, "ttl": 64}]}),
+            ({}, {"result": [{"rtt": 300}, {"rtt": 1, "src_addr": "203.0.113.1"}]}),
+            ({}, {"result": None, "sent": 3, "dup": 1, "min": 1}),
+        ):
+            with self.subTest(result):
+                self.assertEqual(self.status_beside(listed, result), "verified")
+
+    def test_a_guessed_town_is_judged_but_a_countrys_centre_or_no_point_is_no_claim(self):
+        odd = [{"tags": ["system-auto-geoip-city"]}, {"tags": ["system-auto-geoip-country"]}]
+        odd += [{"geometry": {"coordinates": [0, 0]}}]
+        roster = [PROBES[n] | each for n, each in enumerate(odd)]
+        pings = [ping for n in range(3) for ping in pings_to(ANCHORS[n], PROBES[n]["address_v6"])]
+        rows = self.judge(trusted=PROBES[3:], roster=roster, rtts=pings)
+        self.assertEqual([(row["id"], row["status"]) for row in rows], [("6000", "verified")])
+
+    def test_the_silence_of_a_probe_whose_ipv6_is_broken_is_no_evidence(self):
+        trusted = [*PROBES[:7], PROBES[7] | {"tags": ["system-ipv6-doesnt-work"]}, *PROBES[8:]]
+        for address, counts in ((TARGET, True), ("2001:db8:1::1", False)):
+            done = self.attempt("explain", address, "--json", trusted=trusted, rtts=pings_to(TOWNS[7], address))
+            self.assertEqual("6007" in [each["id"] for each in json.loads(done.stdout)["witnesses"]], counts)
+
     def test_the_first_firmwares_numbers_may_be_in_quotes(self):
         def pings(number):
             times = [0.5 + km(anchor, TOWNS[2]) / 60 for anchor in ANCHORS]
