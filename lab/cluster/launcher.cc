@@ -3,7 +3,6 @@
 #include <csignal>
 #include <deque>
 
-#include "files/csv_writer.h"
 #include "files/whole_file.h"
 #include "lab/cluster/calibration.h"
 #include "lab/cluster/findings_text.h"
@@ -69,14 +68,11 @@ class Progress {
   void list_nodes(const std::vector<Sighting>& sightings) {
     const auto has_been_up = [](const Sighting& seen) { return seen.status || seen.record.restarts > 0 || seen.done; };
     if (listed_.empty() && !std::ranges::all_of(sightings, has_been_up)) return;
-    CsvWriter csv;
-    csv.row({"node", "pid", "http", "data"});
+    std::vector<RunningNode> nodes;
     for (std::size_t place = 0; place < crew_.size(); ++place) {
-      const NodeIndex node = crew_[place].node();
-      csv.row({std::to_string(node), std::to_string(sightings[place].process), url(node),
-               crew_[place].paths().store.string()});
+      nodes.push_back({crew_[place].node(), sightings[place].process, crew_[place].paths().store});
     }
-    std::string text = csv.take();
+    std::string text = nodes_csv(layout_, nodes);
     if (text == listed_) return;
     write_file_atomically(nodes_file_, text);
     if (listed_.empty()) {

@@ -2,6 +2,7 @@
 
 #include "config/config.h"
 #include "config/node_files.h"
+#include "files/csv_writer.h"
 #include "files/whole_file.h"
 #include "lab/cluster/evasion.h"
 #include "lab/cluster/process.h"
@@ -36,6 +37,16 @@ std::vector<std::string> node_command(const NodePaths& paths, NodeIndex node) {
           "--data",       paths.home.parent_path(),
           "--records",    paths.record.parent_path(),
           "--index",      std::to_string(node)};
+}
+
+std::string nodes_csv(const Layout& layout, std::span<const RunningNode> nodes) {
+  CsvWriter csv;
+  csv.row({"node", "pid", "http", "data"});
+  for (const auto& [node, process, store] : nodes) {
+    csv.row({std::to_string(node), std::to_string(process), "http://" + to_string(layout.local_http(node)),
+             store.string()});
+  }
+  return csv.take();
 }
 
 SecretKey lab_key(const Plan& plan, std::uint32_t relay) {

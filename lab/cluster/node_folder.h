@@ -25,6 +25,13 @@ struct NodePaths {
 
 std::vector<std::string> node_command(const NodePaths& paths, NodeIndex node);  // Starts it on the store that it has.
 
+struct RunningNode {
+  NodeIndex node;
+  pid_t process;
+  std::filesystem::path store;
+};
+std::string nodes_csv(const Layout& layout, std::span<const RunningNode> nodes);
+
 SecretKey lab_key(const Plan& plan, std::uint32_t relay);
 
 // Every relay is a founder.

@@ -37,11 +37,13 @@ std::string things_to_try(const Verdict& verdict, const std::string& url, const 
 void resume_cluster(const std::filesystem::path& out) {
   const Layout layout(read_plan(out / "plan.json"));
   const auto paths = [&](NodeIndex node) { return NodePaths(out, out / "records", node); };
-  std::filesystem::remove(out / "nodes.csv");  // Its process ids may be others' by now.
+  std::vector<RunningNode> running;
   std::deque<Process> nodes;
   for (NodeIndex node = 0; node < layout.plan().nodes(); ++node) {
     nodes.emplace_back(node_command(paths(node), node), paths(node).log, paths(node).log);
+    running.push_back({node, nodes.back().id(), paths(node).store});
   }
+  write_file_atomically(out / "nodes.csv", nodes_csv(layout, running));
   write_output(fmt::format("Starting {} nodes. If their last verdict has expired, the next takes about {} s.\n",
                            nodes.size(), layout.plan().epoch_seconds));
   const std::string url = "http://" + to_string(layout.local_http(0));

@@ -21,5 +21,7 @@ coproc resumed { exec "$lab" resume "$out"; }
 resumed_id=$!
 trap 'kill "$resumed_id"' EXIT
 grep -m 1 '^Ready' <&"${resumed[0]}"
+listed_id=$(sed -n 2p "$out/nodes.csv" | cut -d , -f 2)
+grep -q "^PPid:.$resumed_id$" "/proc/$listed_id/status"
 "$audit" fetch --no-state --checkpoint "$out/node-0/genesis" --from "$page" | grep -c ,verified,
 "$audit" explain --node "$page" relay-00000
