@@ -40,6 +40,7 @@ bool asks_for_outdated_held(const Call& call) {
 Period::Period(const Call& call)
     : from_(bound_of(call, "from")),
       to_(bound_of(call, "to")),
+      is_to_a_day_(to_ && std::holds_alternative<WallTime>(*to_) && !url_unescaped(call.text("to")).contains(':')),
       notes_(with_likely_dates(call.sources.history->notes({{}, call.view.epoch + 1}))),
       end_of_log_(end_of_any_log(call)),
       epoch_length_(call.genesis().epoch_length),
@@ -147,11 +148,13 @@ std::array<EpochNote, 2> Period::ends() const {
   const EpochNote last = to_ ? verdict_at(*to_, "to") : last_complete_before(notes_.back().epoch + 1, "to");
   // A period that begins before the network did begins with its first verdict, if this node has seen that.
   const auto oldest = std::ranges::find_if(notes_, &EpochNote::complete);
-  const auto* start = from_ ? std::get_if<WallTime>(&*from_) : nullptr;
+  std::optional<Bound> from = from_;
+  if (!from && is_to_a_day_) from = std::get<WallTime>(to_.value()) + Milliseconds{1} - std::chrono::days{1};
+  const auto* start = from ? std::get_if<WallTime>(&*from) : nullptr;
   const auto known_before =
       std::ranges::count_if(notes_.begin(), oldest, [](const EpochNote& note) { return note.epoch != Epoch{0}; });
   if (start != nullptr && *start < oldest->closed_at && oldest->epoch.value == known_before + 1) return {*oldest, last};
-  const EpochNote first = from_ ? verdict_at(*from_, "from") : last_complete_before(last.epoch, "from");
+  const EpochNote first = from ? verdict_at(*from, "from") : last_complete_before(last.epoch, "from");
   if (first.epoch > last.epoch) throw HttpError(HttpStatus::kBadRequest, "from", "`from` is later than `to`");
   return {first, last};
 }

@@ -24,7 +24,8 @@ class Period {
   // Dates can go back, so one of those may have a date that does not fit. For an epoch that the history has.
   bool fits_date_of(Epoch epoch) const;
 
-  // The complete epochs whose verdicts were the newest at `from` and at `to`. By default, the last two.
+  // The complete epochs whose verdicts were the newest at `from` and at `to`. By default, the last two, or the ends of
+  // the day that `to` names.
   std::array<history::EpochNote, 2> ends() const;
 
   // How many of the period's last epochs the history lacks, or may lack.
@@ -42,6 +43,7 @@ class Period {
 
   std::optional<Bound> from_;
   std::optional<Bound> to_;
+  bool is_to_a_day_;
   std::vector<history::EpochNote> notes_;
   Epoch end_of_log_;
   Seconds epoch_length_;

@@ -90,6 +90,13 @@ TEST_F(HistoryRoutes, ADateIsItsWholeDayAndAPrintedTimeTakesInItsEpoch) {
   }
 }
 
+TEST_F(HistoryRoutes, ADateAloneGivesTheChangesOfThatWholeDay) {
+  serve({{"ada", std::string(30, 'v') + std::string(30, 'u')}});
+  EXPECT_THAT(column("history/changes.json?to=2027-03-02", "change"), ElementsAre("lost"));
+  EXPECT_EQ(text("history/changes.json?to=2027-03-02"), text("history/changes.json?from=2027-03-02&to=2027-03-02"));
+  EXPECT_EQ(json("history/changes.json?to=2027-03-02T23%3A59")["first_epoch"], 46);
+}
+
 TEST_F(HistoryRoutes, ATimeWithoutSecondsIsItsWholeMinute) {
   const MadeUpLog log(MadeUpLog::Letters{{"ada", "vvv"}});
   std::optional<Verdict> late = log.verdict({2});

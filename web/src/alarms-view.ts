@@ -42,6 +42,7 @@ function alarmCard(alarm: Alarm, isOpen: boolean): HTMLElement {
     html("a", { href: addressOf({ ...fields, country }) }, text);
   const meaning = (sign: string) => html("li", {}, html("code", {}, sign), ` ${SIGNS.get(sign) ?? ""}`);
   return folded(
+    [`${epoch} ${country}`],
     [glyph("raised"), ` ${countryName(country)}: ${counted(relays, "relay")}`],
     `Epoch ${epoch}, ${closeOf(alarm.closed_at)}: ${signs.replaceAll(" ", ", ")}`,
     isOpen,
@@ -57,6 +58,7 @@ function alarmCard(alarm: Alarm, isOpen: boolean): HTMLElement {
       later(
         () => getSheet<Sheet<AlarmedRelay>>(request),
         (sheet) => listed(request, sheet, alarm.epoch),
+        { isFinal: true },
       ),
     ],
   );
@@ -73,7 +75,7 @@ function headline({ rows, behind, epochs_missing, first_epoch, last_epoch }: Per
 
 export function alarmsView(query: Record<string, string>): HTMLElement {
   const request: Request = ["history/alarms", query];
-  const cards = new Map<string, HTMLElement>(); // Each stays as the reader has left it when more come.
+  const cards = new Map<string, HTMLElement>(); // So that an open one does not ask again when more come.
   const cardOf = (alarm: Alarm, place: number): HTMLElement => {
     const name = JSON.stringify(alarm);
     if (!cards.has(name)) cards.set(name, alarmCard(alarm, place === 0));
@@ -86,7 +88,6 @@ export function alarmsView(query: Record<string, string>): HTMLElement {
       card(headline(sheet), withFiles(request, periodText(sheet))),
       ...byUrgency(sheet.rows).map(cardOf),
     ],
-    { isLive: true },
   );
 }
 
@@ -96,19 +97,25 @@ function countriesOf(alarms: Alarm[]): string {
   return countries.join(", ") + (others === 0 ? "" : " and elsewhere");
 }
 
+const dayUpTo = (epoch: number) => ({ from: String(Math.max(epoch + 1 - RECENT_EPOCHS, 0)), to: String(epoch) });
+
 /** Tells the overview's reader of the alarms in the day up to its epoch. */
 export class AlarmNotice {
   readonly element = html("p", { class: "notice raised" });
   private readonly link = html("a");
   private readonly note = html("span");
   private epoch?: number;
+  private sheet?: PeriodSheet<Alarm>; // May be of the epoch before, whose alarms are then no longer new.
   private isSettled = false;
 
   show(epoch?: number): void {
     if (epoch === this.epoch) return;
+    const isNext = this.sheet && epoch === this.sheet.last_epoch + 1;
     this.epoch = epoch;
     this.isSettled = false;
-    if (epoch === undefined) this.element.replaceChildren();
+    if (isNext) this.draw(epoch);
+    else this.element.replaceChildren();
+    if (!isNext) this.sheet = undefined;
     void this.refresh();
   }
 
@@ -116,16 +123,21 @@ export class AlarmNotice {
   async refresh(): Promise<void> {
     const { epoch } = this;
     if (epoch === undefined || this.isSettled) return;
-    const period = { from: String(Math.max(epoch + 1 - RECENT_EPOCHS, 0)), to: String(epoch) };
-    const sheet = await getSheet<PeriodSheet<Alarm>>(["history/alarms", period]).catch(() => undefined);
+    const sheet = await getSheet<PeriodSheet<Alarm>>(["history/alarms", dayUpTo(epoch)]).catch(() => undefined);
     if (epoch !== this.epoch) return;
+    this.sheet = sheet;
     this.isSettled = sheet?.last_epoch === epoch && sheet.epochs_missing === 0;
+    this.draw(epoch);
+  }
+
+  private draw(epoch: number): void {
+    const { sheet } = this;
     const rows = sheet?.rows ?? [];
     const hasGaps = !sheet || sheet.behind || sheet.epochs_missing > 1; // The newest is examined in a moment.
     if (rows.length === 0 && !hasGaps) return this.element.replaceChildren();
     const fresh = rows.filter((alarm) => alarm.epoch === epoch);
     const relays = fresh.reduce((sum, alarm) => sum + alarm.relays, 0);
-    this.link.href = addressOf({ view: "alarms", ...period });
+    this.link.href = addressOf({ view: "alarms", ...dayUpTo(epoch) });
     setText(
       this.link,
       rows.length === 0

@@ -97,6 +97,5 @@ export function changesView(query: Record<string, string>): HTMLElement {
   return later(
     () => getSheet<Changes>(request),
     (sheet) => [...lagNotice(sheet), ...changesOf(request, sheet)],
-    { isLive: true },
   );
 }

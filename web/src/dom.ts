@@ -41,14 +41,16 @@ export function setText(element: Element, text: string): void {
 }
 
 /** Notes which link or button has the focus. The result gives it back, to its namesake if it was made anew. */
-export function noteFocus(within: HTMLElement): () => void {
+export function noteFocus(within: HTMLElement): (successor?: HTMLElement) => void {
   const focused = document.activeElement;
   if (!(focused instanceof HTMLElement) || !within.contains(focused)) return () => undefined;
-  return () => {
-    const namesake = [...within.querySelectorAll<HTMLElement>(focused.tagName)].find(
-      (each) => each.textContent === focused.textContent,
-    );
-    (focused.isConnected ? focused : (namesake ?? within)).focus({ preventScroll: true });
+  const wording = (element: Element): string => (element.textContent ?? "").replace(/[\d,]+|s\b/g, ""); // Less its counts.
+  return (successor = within) => {
+    const alike = [...successor.querySelectorAll<HTMLElement>(focused.tagName)];
+    const namesake =
+      alike.find((each) => each.textContent === focused.textContent) ??
+      alike.find((each) => alike.length === 1 || (focused.tagName !== "A" && wording(each) === wording(focused)));
+    (focused.isConnected ? focused : (namesake ?? successor)).focus({ preventScroll: true });
   };
 }
 

@@ -23,6 +23,7 @@ function groupCard(rows: GroupRow[], sheet: Groups, isOpen: boolean): HTMLElemen
   const where = countries.size > 2 ? `${countries.size} countries` : [...countries].join(" and ");
   const against = new Set(rows.filter(({ role }) => role !== "member").map(({ id }) => id)).size;
   return folded(
+    members.map(({ id }) => id), // Its number holds only within the epoch.
     [
       `Group ${group}: ${counted(members.length, "relay")} in ${where}${members.length < size ? `, of ${whole(size)}` : ""}`,
     ],
@@ -86,6 +87,6 @@ export function groupsView({ epoch, ...query }: Record<string, string>): HTMLEle
   return later(
     () => allPages(request),
     (sheet) => [...lagNotice(sheet), ...groupsOf(request, sheet)],
-    { isLive: !/^\d+$/.test(epoch) },
+    { isFinal: /^\d+$/.test(epoch) },
   );
 }

@@ -4,6 +4,7 @@ import { basisOf, type Grade, gradeOf, statusBadge } from "./basis";
 import { type Child, html } from "./dom";
 import { coordinates, counted, countryName, utc } from "./format";
 import { type Blank, type Mark, type PeriodSheet, type Request, type Sheet, sheetAddress } from "./history-api";
+import { outlastRedraws } from "./redraw";
 
 const BLANKS: Record<Blank, string> = {
   "not-enrolled": "not enrolled",
@@ -48,11 +49,22 @@ export function lagNotice({ behind }: Sheet<unknown>): Child[] {
   return behind ? [html("p", { class: "notice alarm" }, words)] : [];
 }
 
-/** A card that opens. Its contents are made only then, since a view may have hundreds. */
-export function folded(title: Child[], note: string, isOpen: boolean, contents: () => Child[]): HTMLElement {
+/** A card that opens. Its contents are made only then, since a view may have hundreds. `names` find its successor. */
+export function folded(
+  names: string[],
+  title: Child[],
+  note: string,
+  isOpen: boolean,
+  contents: () => Child[],
+): HTMLElement {
   const summary = html("summary", {}, html("strong", {}, ...title), " ", html("span", { class: "quiet" }, note));
   const details = html("details", { class: "card" }, summary);
-  details.addEventListener("toggle", () => details.append(...contents()), { once: true });
-  details.open = isOpen;
+  const unfold = (open: boolean): void => {
+    details.open = open;
+    if (open && details.lastChild === summary) details.append(...contents());
+  };
+  details.addEventListener("toggle", () => unfold(details.open));
+  outlastRedraws(details, { names, get: () => Number(details.open), set: (open) => unfold(open === 1) });
+  unfold(isOpen);
   return details;
 }

@@ -1,9 +1,10 @@
-// Parts of a page that are fetched by themselves, so that the rest does not wait for them. None keeps an error for good,
-// and one that is live follows the node.
-import { BadLink, type Progress } from "./api";
-import { type Child, html, noteFocus, setText } from "./dom";
+// Parts of a page that are fetched by themselves, so that the rest does not wait for them. Each belongs to one question
+// for life, follows the node, and keeps no error for good.
+import { BadLink, Missing, type Progress } from "./api";
+import { type Child, html, setText } from "./dom";
+import { redraw } from "./redraw";
 
-/** A node's history and alarms come some time after its verdict, so a live part looks again after this many polls. */
+/** A node's history and alarms come some time after its verdict, so a part looks again after this many polls. */
 const LOOKS_AFTER = new Set([0, 1, 2, 4, 8, 16, 32, 64]);
 
 const listeners = new WeakMap<Element, (hasNews: boolean) => void>();
@@ -19,43 +20,40 @@ export function refreshLater(progress: Progress): void {
   }
 }
 
-/** `draw` is called again only if the answer has changed, since that disturbs the reader. */
+/** `isFinal` is for a question about one sealed epoch, whose answer cannot change and may be dear to the node. */
 export function later<Answer>(
   ask: () => Promise<Answer>,
   draw: (answer: Answer) => Child[],
-  { isLive = false } = {},
+  { isFinal = false } = {},
 ): HTMLElement {
   const trouble = html("p", { class: "notice alarm", role: "alert" });
-  const parts = html("div", {}, html("p", { class: "quiet" }, "Looking back…"));
+  const parts = html("div", { tabindex: -1 }, html("p", { class: "quiet" }, "Looking back…"));
   const place = html("div", { "data-news": lastNews }, trouble, parts);
   let drawn = "";
-  let state: "asking" | "answered" | "failed" | "refused";
+  let again: "never" | "after news" | "at once" = "never";
   let polls = 0;
 
   async function load(): Promise<void> {
-    state = "asking";
+    again = "never";
     try {
       const answer = await ask();
       const text = JSON.stringify(answer);
-      if (text !== drawn) {
-        const refocus = noteFocus(parts);
-        parts.replaceChildren(...draw(answer));
-        refocus();
-      }
+      if (text !== drawn) redraw(parts, draw(answer));
       drawn = text;
-      state = "answered";
+      again = isFinal ? "never" : "after news";
       setText(trouble, "");
     } catch (error) {
-      state = error instanceof BadLink ? "refused" : "failed";
+      again = error instanceof BadLink ? "never" : error instanceof Missing ? "after news" : "at once";
       if (drawn === "") parts.replaceChildren();
-      const prospect = `${drawn === "" ? "" : ", so this may be out of date"}. The page will try again.`;
-      setText(trouble, error instanceof BadLink ? `${error.ofField}.` : (error as Error).message + prospect);
+      const cause = error instanceof BadLink ? error.ofField : (error as Error).message;
+      const doubt = drawn === "" ? "" : ", so this may be out of date";
+      setText(trouble, `${cause}${doubt}.${again === "at once" ? " The page will try again." : ""}`);
     }
   }
 
   listeners.set(place, (hasNews) => {
     if (hasNews) polls = 0;
-    if (state === "failed" || (state === "answered" && isLive && LOOKS_AFTER.has(polls++))) void load();
+    if (again === "at once" || (again === "after news" && LOOKS_AFTER.has(polls++))) void load();
   });
   void load();
   return place;

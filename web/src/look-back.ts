@@ -1,4 +1,6 @@
-// The views of the past. The page's address names one as `view`, and holds what its form asks for.
+// The views of the past. The page's address names one as `view`, and holds its question.
+//
+// The form is only for the next question, and is always made from the address. An answer carries its own in words.
 import { alarmsView } from "./alarms-view";
 import { changesView } from "./changes-view";
 import { countryCalled } from "./countries";
@@ -23,16 +25,19 @@ interface View {
   make: (query: Record<string, string>) => HTMLElement;
 }
 
+const namesIn = (codes: string): string =>
+  codes
+    .split(",")
+    .filter(Boolean)
+    .map((item) => (/^[a-z]{2}$/i.test(item) ? countryName(item.toUpperCase()) : item))
+    .join(", ");
+
 function timelineView({ relay, country, ...period }: Record<string, string>): HTMLElement {
   if (relay !== "") {
     const note = html("p", { class: "notice" }, country === "" ? "" : "Country does not count while a relay is named.");
     return card(relay, note, relayHistory({ relay, ...period }));
   }
-  const names = country
-    .split(",")
-    .filter(Boolean)
-    .map((item) => (/^[a-z]{2}$/i.test(item) ? countryName(item.toUpperCase()) : item));
-  return card(country === "" ? "All relays" : names.join(", "), countsHistory({ country, ...period }));
+  return card(country === "" ? "All relays" : namesIn(country), countsHistory({ country, ...period }));
 }
 
 /** "Iceland, Norway, EU" is "IS,NO,@eu". Some names have a comma of their own. */
@@ -107,6 +112,17 @@ function form(name: string, view: View, again: () => void): HTMLElement {
   return made;
 }
 
+function answerTo(view: View): HTMLElement {
+  const query = Object.fromEntries(view.fields.map((field) => [field, currentQuery().get(field) ?? ""]));
+  query.country = codesIn(query.country);
+  const terms = view.fields
+    .filter((field) => query[field] !== "")
+    .map((field) => (field === "country" ? namesIn(query.country) : `${field} ${query[field]}`));
+  if (!query.country && !query.relay) terms.unshift("all countries");
+  const question = html("p", { class: "asked" }, `For ${terms.join(", ")}:`);
+  return html("div", {}, question, view.make(query));
+}
+
 export class LookBack {
   readonly element = html("div", { class: "look-back" });
   private readonly links = new Map([
@@ -115,26 +131,27 @@ export class LookBack {
   ]);
   readonly menu = html("nav", { class: "ways", "aria-label": "Views" }, ...this.links.values());
 
+  /** With its question. */
+  answer?: HTMLElement;
+
   get isAskedFor(): boolean {
     return VIEWS.has(currentQuery().get("view") ?? "");
   }
 
-  /** Shows what the page's address asks for, which may be nothing. `kept` is that view as the reader left it. */
-  follow(kept?: Node[]): void {
+  /** Shows what the page's address asks for, which may be nothing. `kept` is its answer as the reader left it. */
+  follow(kept?: HTMLElement): void {
     const name = this.isAskedFor ? currentQuery().get("view")! : "";
     for (const [each, link] of this.links) link.ariaCurrent = each === name ? "page" : null;
     const view = VIEWS.get(name);
+    this.answer = view && (kept ?? answerTo(view));
     if (!view) return this.element.replaceChildren();
     document.title = `${view.title} · Driftway Audit`;
-    if (kept) return this.element.replaceChildren(...kept);
-    const query = Object.fromEntries(view.fields.map((field) => [field, currentQuery().get(field) ?? ""]));
-    query.country = codesIn(query.country);
     const heading = html("h1", { tabindex: -1 }, view.title);
     this.element.replaceChildren(
       html("div", { class: "intro" }, heading, html("p", { class: "quiet" }, view.purpose)),
       form(name, view, () => this.follow()),
-      view.make(query),
+      this.answer!,
     );
-    heading.focus();
+    heading.focus({ preventScroll: true });
   }
 }

@@ -18,7 +18,7 @@ interface Bookmark {
   top: number;
   refocus: () => void;
   relay?: { shown: VerdictId; parts: Node[] };
-  past?: Node[];
+  past?: HTMLElement;
 }
 
 const pulse = new Pulse(document.querySelector("#pulse")!);
@@ -123,6 +123,7 @@ function navigate(): void {
   if (bookmarks.size > 0) (id === null ? overview.element : relayView).querySelector("h1")?.focus();
   bookmark?.refocus();
   scrollTo(0, bookmark?.top ?? 0);
+  if (bookmark && progress) refreshLater(progress); // What was kept has missed the news.
   drawNotices();
   void load();
 }
@@ -135,7 +136,7 @@ function leave(address: string): void {
     top: scrollY,
     refocus: noteFocus(main),
     relay: shown && !isOverview ? { shown, parts: [...relayView.childNodes] } : undefined,
-    past: lookBack.element.hasChildNodes() ? [...lookBack.element.childNodes] : undefined,
+    past: lookBack.answer,
   });
   if (bookmarks.size > MOST_BOOKMARKS) bookmarks.delete([...bookmarks.keys()][0]);
 }
@@ -154,7 +155,7 @@ async function poll(): Promise<void> {
     if (before !== undefined && before !== progress.network) forgetNetwork();
     pulse.hear(progress);
     refreshLater(progress);
-    void overview.alarms.refresh();
+    overview.refresh();
     drawNotices();
     void load();
   } catch (error) {

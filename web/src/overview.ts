@@ -27,7 +27,7 @@ function headlines(verdict?: Verdict): [string, string] {
 
 export class Overview {
   readonly element: HTMLElement;
-  readonly alarms = new AlarmNotice();
+  private readonly alarms = new AlarmNotice();
   private readonly overTime = html("div", { class: "over-time" });
   private readonly heading = html("h1", { tabindex: -1 });
   private readonly subheading = html("span");
@@ -119,6 +119,12 @@ export class Overview {
     this.draw();
   }
 
+  /** Call it after each poll of the node. */
+  refresh(): void {
+    void this.alarms.refresh();
+    if (!this.element.hidden) this.preview.retry();
+  }
+
   private draw(): void {
     const filter = currentFilter();
     const all = this.verdict?.relays ?? [];
@@ -161,6 +167,8 @@ export class Overview {
   private drawTimeline(country: string): void {
     const wanted = country && this.verdict ? `${country} ${this.verdict.epoch}` : "";
     if (this.overTime.dataset.shown === wanted) return;
+    const isOfSameCountry = wanted !== "" && this.overTime.dataset.shown?.startsWith(country);
+    this.overTime.style.minHeight = isOfSameCountry ? `${this.overTime.offsetHeight}px` : ""; // Or all below would jump.
     this.overTime.dataset.shown = wanted;
     const refocus = noteFocus(this.overTime);
     this.overTime.replaceChildren(...(wanted ? [countryCard(country, this.verdict!.epoch)] : []));

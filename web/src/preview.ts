@@ -1,8 +1,8 @@
 // What the audit would make of a new relay, at a place that is typed or clicked on the map. The question is kept in the
 // page's address, as `preview=LAT_LON_LINE_COUNTRY_PING`.
-import { BadLink, type Basis, get, type Place, type Status, type VerdictId } from "./api";
+import { BadLink, type Basis, get, Missing, type Place, type Status, type VerdictId } from "./api";
 import { statusBadge } from "./basis";
-import { type Child, html } from "./dom";
+import { type Child, html, setText } from "./dom";
 import { coordinates, countryName, millis, whole } from "./format";
 import { amendAddress, currentQuery, relayLink } from "./links";
 import { Table } from "./table";
@@ -84,6 +84,7 @@ export class Preview {
   private asked = "";
   private askedOf = { epoch: -1, pinned: "" };
   private turn = 0;
+  private failure?: Error;
 
   constructor(private readonly mark: (place?: Place) => void) {
     const form = html(
@@ -124,7 +125,13 @@ export class Preview {
     if (question === this.asked && !hasOpenedAnother) return;
     const values = question.split("_");
     Object.values(this.inputs).forEach((input, index) => (input.value = values[index] ?? input.defaultValue));
-    void this.ask(question);
+    this.ask(question);
+  }
+
+  /** Asks again if the node could not be heard, or lacked an epoch that is no longer the one shown. */
+  retry(): void {
+    const isSameRefusal = this.failure instanceof Missing && this.askedOf.epoch === this.verdict?.epoch;
+    if (this.failure && !(this.failure instanceof BadLink) && !isSameRefusal) void this.fetch();
   }
 
   /** Fills in the place, without asking. The answer for the last place goes. */
@@ -133,7 +140,7 @@ export class Preview {
     this.inputs.lon.value = lon.toFixed(1);
     this.inputs.country.value = this.inputs.ping.value = "";
     amendAddress({ preview: "" });
-    void this.ask("");
+    this.ask("");
     this.mark();
   }
 
@@ -149,25 +156,31 @@ export class Preview {
     const values = Object.values(this.inputs).map((input) => input.value);
     const preview = values.join("_").replace(/_+$/, "");
     amendAddress({ preview });
-    void this.ask(preview);
+    this.ask(preview);
   }
 
-  private async ask(question: string): Promise<void> {
-    const turn = ++this.turn;
+  private ask(question: string): void {
     this.asked = question;
-    this.askedOf = { epoch: this.verdict?.epoch ?? -1, pinned: pinnedEpoch() };
     this.answer.replaceChildren();
-    this.status.textContent = "";
     const place = { lat: this.inputs.lat.valueAsNumber, lon: this.inputs.lon.valueAsNumber };
     this.mark(Number.isFinite(place.lat + place.lon) ? place : undefined);
-    if (question === "" || !this.verdict) return;
+    this.status.textContent = question === "" ? "" : "Judging the epoch again, with a relay there…";
+    if (question !== "") this.element.open = true;
+    void this.fetch();
+  }
 
-    this.element.open = true;
-    this.status.textContent = "Judging the epoch again, with a relay there…";
+  /** Of the question that was asked, whatever has been typed since. */
+  private async fetch(): Promise<void> {
+    const turn = ++this.turn;
+    this.failure = undefined;
+    this.askedOf = { epoch: this.verdict?.epoch ?? -1, pinned: pinnedEpoch() };
+    if (this.asked === "" || !this.verdict) return;
+    const values = this.asked.split("_");
     const query = new URLSearchParams(
-      Object.entries(this.inputs).flatMap(([name, { value, required }]) =>
-        value !== "" || required ? [[name, value]] : [],
-      ),
+      Object.entries(this.inputs).flatMap(([name, { defaultValue, required }], index) => {
+        const value = values[index] ?? defaultValue;
+        return value !== "" || required ? [[name, value]] : [];
+      }),
     );
     try {
       const answer = await get<Answer>(`v1/epochs/${this.verdict.epoch}/preview?${query.toString()}`, {
@@ -178,7 +191,8 @@ export class Preview {
       this.answer.replaceChildren(...partsOf(answer));
     } catch (error) {
       if (turn !== this.turn) return;
-      this.status.textContent = `No preview: ${error instanceof BadLink ? String(error.cause) : (error as Error).message}.`;
+      this.failure = error as Error;
+      setText(this.status, `No preview: ${error instanceof BadLink ? String(error.cause) : this.failure.message}.`);
     }
   }
 }

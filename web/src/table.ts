@@ -3,6 +3,7 @@
 import { button, type Child, html, noteFocus } from "./dom";
 import { whole } from "./format";
 import { amendAddress, currentQuery } from "./links";
+import { outlastRedraws } from "./redraw";
 
 export interface Column<Row> {
   title: string;
@@ -36,7 +37,10 @@ export class Table<Row> {
       ),
     );
     const table = html("table", {}, html("thead", {}, html("tr", {}, ...this.headings)), this.body);
-    this.element = html("div", { tabindex: -1 }, html("div", { class: "scroll" }, table), this.more);
+    const frame = html("div", { class: "scroll" }, table);
+    this.element = html("div", { tabindex: -1 }, frame, this.more);
+    outlastRedraws(this.element, { names: [field], get: () => this.limit, set: (limit) => this.showRows(limit) });
+    outlastRedraws(frame, { names: [field], get: () => frame.scrollLeft, set: (left) => (frame.scrollLeft = left) });
   }
 
   show(rows: Row[]): void {
@@ -62,10 +66,14 @@ export class Table<Row> {
     this.draw();
   }
 
+  private showRows(limit: number): void {
+    this.limit = limit;
+    this.draw();
+  }
+
   private showMore(): void {
     const firstNew = this.limit;
-    this.limit += MORE_ROWS;
-    this.draw();
+    this.showRows(firstNew + MORE_ROWS);
     this.body.rows[firstNew].querySelector<HTMLElement>("a, button")?.focus();
   }
 

@@ -16,12 +16,18 @@ function stretchesOf(request: Request, sheet: Stretches): Child[] {
     const href = addressOf({ relay: sheet.id, ...pinTo({ network: sheet.network, epoch: stretch.first_epoch }) });
     return gradeOfMark(stretch) ? html("a", { href }, stretchText(stretch)) : stretchText(stretch);
   };
+  const others = ({ first_epoch, status }: Stretch): Child => {
+    const hasTwoVerdicts = first_epoch > sheet.first_epoch && status !== "incomplete" && status !== "not-kept";
+    const href = addressOf({ view: "changes", to: String(first_epoch) });
+    return hasTwoVerdicts ? html("a", { href, "aria-label": `Changes in epoch ${first_epoch}` }, "Changes") : "";
+  };
   const table = new Table<Stretch>(
     [
       { title: "Epochs", style: "number first", key: (row) => row.first_epoch, cell: evidence },
       { title: "From", key: (row) => closeOf(row.first_closed_at) },
       { title: "Finding", key: (row) => `${row.status} ${row.reason} ${row.basis}`, cell: markCell },
       { title: "Claim", style: "wide", key: claimText },
+      { title: "Others", key: (row) => row.first_epoch, cell: others },
     ],
     0,
     "stretches-by",
@@ -30,12 +36,11 @@ function stretchesOf(request: Request, sheet: Stretches): Child[] {
   return [relayTimeline(sheet), withFiles(request, periodText(sheet)), table.element];
 }
 
-export function relayHistory(query: Record<string, string>, isLive = true): HTMLElement {
+export function relayHistory(query: Record<string, string>): HTMLElement {
   const request: Request = ["history/relay", query];
   return later(
     () => getSheet<Stretches>(request),
     (sheet) => [...lagNotice(sheet), ...stretchesOf(request, sheet)],
-    { isLive },
   );
 }
 
@@ -85,7 +90,7 @@ export function countsHistory(query: Record<string, string>): HTMLElement {
     if (sheet.rows.length === 0) return [...lagNotice(sheet), scope];
     return [...lagNotice(sheet), countsTimeline(sheet), scope, epochTable(sheet, query.country)];
   };
-  return later(() => getSheet<PeriodSheet<EpochRow>>(request), draw, { isLive: true });
+  return later(() => getSheet<PeriodSheet<EpochRow>>(request), draw);
 }
 
 /** For the overview, while it is narrowed to one country. */
@@ -97,7 +102,6 @@ export function countryCard(country: string, epoch: number): HTMLElement {
     later(
       () => getSheet<PeriodSheet<EpochRow>>(["history/epochs", { country, to }]),
       (sheet) => [countsTimeline(sheet)],
-      { isLive: true },
     ),
     html(
       "p",
@@ -113,7 +117,7 @@ export function countryCard(country: string, epoch: number): HTMLElement {
 export function relayCard(relay: string, epoch: number): HTMLElement {
   return card(
     "Timeline",
-    relayHistory({ relay }, false),
+    relayHistory({ relay }),
     html(
       "p",
       { class: "ways" },

@@ -73,12 +73,12 @@ function tipOf(row: EpochRow): string {
 }
 
 export function countsTimeline(sheet: PeriodSheet<EpochRow>): HTMLElement {
-  const most = sheet.rows.reduce((largest, row) => Math.max(largest, row.relays ?? 0), 1);
+  const most = sheet.rows.reduce((largest, row) => Math.max(largest, row.relays ?? 0), 0);
   const attributes = { class: "counts", "aria-label": "The counts of each epoch, which the table below lists" };
   const closeAt = (epoch: number) => sheet.rows.find((row) => row.epoch === epoch)?.closed_at;
   return figure(sheet, attributes, [badge("raised", "alarm")], closeAt, (x, base) => {
     const top = 2 * LABEL_ROOM;
-    const scale = (base - top) / most;
+    const scale = (base - top) / Math.max(most, 1);
     const filled = x(1) - x(0) < LEAST_BAR_WIDTH ? 1 : 0.92;
     const outlines = LAYERS.map(() => "");
     for (const row of sheet.rows) {
@@ -97,7 +97,7 @@ export function countsTimeline(sheet: PeriodSheet<EpochRow>): HTMLElement {
     });
     return [
       svg("path", { class: "grid", d: `M0,${top}H${width}M0,${base}H${width}` }),
-      svg("text", { x: 0, y: top - 5 }, counted(most, "relay")),
+      svg("text", { x: 0, y: top - 5 }, most === 0 ? "No relays" : counted(most, "relay")),
       ...LAYERS.map((grade, layer) => svg("path", { class: `span ${grade}`, d: outlines[layer] })),
       ...sheet.rows.filter(({ alarms }) => alarms).map(({ epoch }) => mark("raised", x(epoch + filled / 2), 9, 6)),
       sensor,

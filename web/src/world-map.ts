@@ -166,7 +166,8 @@ export class WorldMap {
     if (event.detail > 1 || (event.target !== this.canvas && event.target !== this.land)) return;
     const spot = zoomTransform(this.canvas).invert(pointer(event, this.canvas));
     const [lon, lat] = this.projection.invert?.(spot) ?? [NaN, NaN];
-    if (Math.abs(lat) <= 90 && Math.abs(lon) <= 180) {
+    const [x, y] = this.projection([lon, lat]) ?? [NaN, NaN]; // Off the globe, `invert` wraps around to another spot.
+    if (Math.abs(lat) <= 90 && Math.hypot(x - spot[0], y - spot[1]) < 1) {
       this.clickTimer = window.setTimeout(() => this.point({ lat, lon }), DOUBLE_CLICK_MS);
     }
   }

@@ -35,6 +35,14 @@ export async function visit(options: BrowserContextOptions, use: (page: Page) =>
   }
 }
 
+/** Lays what `fields` then gives over each of the node's answers. */
+export const amend = (page: Page, pattern: string, fields: (url: string) => object) =>
+  page.route(pattern, async (route) => {
+    await route.fulfill({
+      json: { ...((await (await route.fetch()).json()) as object), ...fields(route.request().url()) },
+    });
+  });
+
 export async function openOverview(page: Page): Promise<void> {
   await page.goto(PAGE);
   await page.getByRole("heading", { name: /relays verified/ }).waitFor();

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { browser, drawn, openOverview, PAGE, visit } from "./browser";
+import { testQuestions } from "./questions";
 import { testWatching } from "./watching";
 
 const HOSTILE_ID = process.env.HOSTILE_ID ?? assert.fail("HOSTILE_ID must be one relay's id");
@@ -31,7 +32,7 @@ await test("a relay's timeline shows when it lost its verdict, and leads to that
     await timeline
       .getByRole("row", { name: /\bverified/ })
       .first()
-      .getByRole("link")
+      .getByRole("link", { name: /^\d/ })
       .click();
     await page
       .locator(".answer")
@@ -120,4 +121,5 @@ await test("every view fits a phone", () =>
   }));
 
 await testWatching();
+await testQuestions();
 await browser.close();

@@ -2,19 +2,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { drawn, PAGE, visit } from "./browser";
+import { amend, drawn, PAGE, visit } from "./browser";
 
 const DIED = Number(process.env.DIED);
 
-const alarm = (claimed_country: string, relays: number, epoch = DIED) => {
+export const alarm = (claimed_country: string, relays: number, epoch = DIED) => {
   return { epoch, closed_at: "2027-03-01T05:00:00Z", claimed_country, signs: "mass-join went-dark", relays };
 };
-
-/** Lays what `fields` then gives over each of the node's answers. */
-const amend = (page: Page, pattern: string, fields: () => object) =>
-  page.route(pattern, async (route) => {
-    await route.fulfill({ json: { ...((await (await route.fetch()).json()) as object), ...fields() } });
-  });
 
 async function openAlarms(page: Page): Promise<void> {
   let fields: object = { epochs_missing: 0, behind: false };
