@@ -69,6 +69,7 @@ class Progress {
     const auto has_been_up = [](const Sighting& seen) { return seen.status || seen.record.restarts > 0 || seen.done; };
     if (listed_.empty() && !std::ranges::all_of(sightings, has_been_up)) return;
     std::vector<RunningNode> nodes;
+    nodes.reserve(crew_.size());
     for (std::size_t place = 0; place < crew_.size(); ++place) {
       nodes.push_back({crew_[place].node(), sightings[place].process, crew_[place].paths().store});
     }
