@@ -1,4 +1,4 @@
-"""Makes ruleN.tar.xz by running the release of version N: b1e7676, 12eaaee or 6fb40cba.
+"""Makes ruleN.tar.xz by running the release of version N: b1e7676, 12eaaee, 6fb40cba or 17068b00.
 
     PYTHONPATH=../../lab/history unshare --map-root-user --net python3 make_fixtures.py ITS_BUILD_FOLDER ruleN
 
