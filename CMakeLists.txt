@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(driftway-audit VERSION 0.4.0 LANGUAGES C CXX)
+project(driftway-audit VERSION 0.5.0 LANGUAGES C CXX)
 
 option(DRIFTWAY_TESTS "Build the tests and benchmarks" ON)
 option(CMAKE_UNITY_BUILD "Compile each folder as one unit, in a third of the time" ON)
@@ -48,12 +48,13 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 driftway_folders(
   src/base src/net src/http
   src/geo src/beacon src/audit frozen/locate frozen/rule4
-  src/roster frozen/format2 frozen/standing frozen/rule2 frozen/rule1 frozen/rule3
-  src/probe src/log frozen/log src/files src/client src/capi
+  src/roster frozen/format2 frozen/standing
+  src/probe src/log src/files src/client src/capi
   frozen/format1 src/protocol/common src/protocol/peers src/protocol/epoch src/protocol/sync
-  src/protocol/quarantine src/protocol frozen/format1_tools src/store
+  src/protocol src/store
   src/directory src/config src/history src/explain src/study src/preview web src/api
   src/watch src/node src/cli
+  frozen/rule2 frozen/rule1 frozen/rule3 frozen/rule_book frozen/program
   lab packaging)
 
 if(DRIFTWAY_TESTS)

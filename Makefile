@@ -80,10 +80,10 @@ format:
 	$(install_web_tools)
 	npm --prefix web run --silent format
 
-# Both programs, and the libraries that a bare Debian 12 lacks. Run them with LD_LIBRARY_PATH set to that folder.
+# The programs, and the libraries that a bare Debian 12 lacks. Run them with LD_LIBRARY_PATH set to that folder.
 bundle: programs
 	rm -rf $(OUT)/bundle
-	install -D --strip -t $(OUT)/bundle $(BUILD)/driftway-audit $(BUILD)/driftway-lab
+	install -D --strip -t $(OUT)/bundle $(BUILD)/driftway-audit $(BUILD)/driftway-audit-past $(BUILD)/driftway-lab
 	ldd $(OUT)/bundle/driftway-* | awk '/=> \// && $$1 !~ /^lib[cm]\.so/ {print $$3}' | sort -u | xargs cp -t $(OUT)/bundle
 
 clean:

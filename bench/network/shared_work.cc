@@ -45,7 +45,6 @@ RuleBook remembering_rules() {
                 return remembered(hash_of("measured", epoch, measurements),
                                   [&] { return assess(parameters, subjects, draw, measurements, epoch); });
               }};
-  rules.has_tickets = true;
   return {std::vector(kNewestRules.value, rules)};
 }
 

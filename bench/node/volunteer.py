@@ -36,7 +36,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--crowd", type=path, default="build/bench/crowd")
     parser.add_argument("--relays", type=int, default=30_000)
     parser.add_argument("--nodes", type=int, default=3, help="of the crowd. Allow a core for each")
-    parser.add_argument("--rules", default="3", help="2 for release 0.3.0")
+    parser.add_argument("--rules", default="4")
     parser.add_argument("--seed", default="1", help="of the world")
     parser.add_argument("--epochs", type=int, default=3, help="before routes are used. The disk settles after 24")
     parser.add_argument("--epoch-seconds", type=int, help="by default, enough for an idle machine")

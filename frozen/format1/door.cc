@@ -1,7 +1,7 @@
 #include "frozen/format1/door.h"
 
 #include "frozen/format1/audit.h"
-#include "frozen/format1/upgrade.h"
+#include "frozen/format2/relays.h"
 
 namespace driftway::format1 {
 
@@ -20,30 +20,13 @@ std::optional<Ending> read_ending(ByteView encoded) {
   return Ending{network, last.header.epoch, last.header.hash()};
 }
 
-EncodedHandover EncodedHandover::read(Reader& reader) { return {encode(reader.get<Handover>())}; }
-
-std::vector<EncodedHandover> load_handovers(std::uint32_t term_epochs, const Archive& archive, Epoch from, Epoch to) {
-  std::vector<EncodedHandover> encoded;
-  for (const Handover& each : driftway::load_handovers<Handover>(term_epochs, archive, from, to)) {
-    encoded.push_back({encode(each)});
+std::vector<Write> writes_of_stored_handover(std::uint32_t term_epochs, const Archive& old, Epoch filed_term) {
+  const Epoch term = own_number_of(filed_term);
+  std::vector<Write> writes;
+  for (const Handover& each : load_handovers<Handover>(term_epochs, old, term, term + term_epochs)) {
+    std::ranges::move(writes_of_handover(generation_of(filed_term), each), std::back_inserter(writes));
   }
-  return encoded;
-}
-
-std::vector<Write> follow_handovers(Term& term, Generation generation, const std::vector<EncodedHandover>& handovers) {
-  return driftway::follow_handovers(term, generation, decode<std::vector<Handover>>(encode(handovers)));
-}
-
-std::array<Write, 2> writes_of_handover(Generation generation, const EncodedHandover& handover) {
-  return driftway::writes_of_handover(generation, decode<Handover>(handover.bytes));
-}
-
-Bytes encode_epoch(const Archive& archive, Epoch epoch) { return encode(load_epoch(archive, epoch)); }
-
-std::vector<Write> writes_of_fetched_epoch(const Network& network, const CommitteeKeys& committee, Epoch filed,
-                                           ByteView encoded) {
-  return writes_of(generation_of(filed),
-                   check_epoch(network, committee, own_number_of(filed), decode<StoredEpoch>(encoded)).stored);
+  return writes;
 }
 
 std::vector<Write> writes_of_stored_epoch(const Archive& old, Epoch filed) {
@@ -66,6 +49,12 @@ std::function<Bytes(std::vector<Part>)> read_block_without_reports(Reader& reade
   };
 }
 
-KeptStanding read_standing(Reader& reader) { return upgraded(reader.get<Standing>()); }
+KeptStanding read_standing(Reader& reader) {
+  const auto old = reader.get<Standing>();
+  // Format 1 counted no other refusals, and let a streak outlast them.
+  const format2::Counts counts{old.contradictions == 0 ? old.streak : std::uint8_t{0}, old.contradictions,
+                               old.contradictions};
+  return format2::Standing{old.witness, old.verified_since, counts}.kept();
+}
 
 }  // namespace driftway::format1

@@ -7,7 +7,6 @@
 namespace driftway::format1 {
 
 inline constexpr std::uint8_t kFormat = 1;
-inline constexpr std::size_t kLargestRoster = 1 << 15;
 
 struct Network;
 
@@ -25,23 +24,9 @@ struct Ending {
 };
 std::optional<Ending> read_ending(ByteView encoded);  // Empty if it is of a later format.
 
-struct EncodedHandover {
-  Bytes bytes;
-
-  void write(Writer& writer) const { writer.raw(bytes); }
-  static EncodedHandover read(Reader& reader);
-};
-
-// As their namesakes in log/term.h and log/earlier_logs.h.
-std::vector<EncodedHandover> load_handovers(std::uint32_t term_epochs, const Archive& archive, Epoch from, Epoch to);
-std::vector<Write> follow_handovers(Term& term, Generation generation, const std::vector<EncodedHandover>& handovers);
-std::array<Write, 2> writes_of_handover(Generation generation, const EncodedHandover& handover);
-
-// An epoch travels in one piece: its block, certificates and openings, and its state and verdict if they are there.
-Bytes encode_epoch(const Archive& archive, Epoch epoch);
-std::vector<Write> writes_of_fetched_epoch(const Network& network, const CommitteeKeys& committee, Epoch filed,
-                                           ByteView encoded);
-std::vector<Write> writes_of_stored_epoch(const Archive& old, Epoch filed);  // Unchecked. None unless it is whole.
+// These file what an inherited log holds under another generation, unchecked. None unless it is whole.
+std::vector<Write> writes_of_stored_handover(std::uint32_t term_epochs, const Archive& old, Epoch filed_term);
+std::vector<Write> writes_of_stored_epoch(const Archive& old, Epoch filed);
 
 std::optional<Digest> decided_block(const Archive& archive, Epoch epoch);
 

@@ -6,6 +6,8 @@
 
 namespace driftway::format1 {
 
+inline constexpr std::size_t kLargestRoster = 1 << 15;
+
 // Encoded as today's, with a lower bound on its members.
 struct Set : Bitmap {
   static Set read(Reader& reader) {

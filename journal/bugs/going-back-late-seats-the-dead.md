@@ -26,5 +26,6 @@ Status: open
   Two reports from each relay, of which the leader picks one: released nodes take that for a key that runs twice. Counting the dead by a node's own probes gives each node another figure.
 - **Cost.** In those two epochs all reports leave together, 112 s before the close, or 75 s if the signal is in doubt, and each block has a ticket for every relay: about 0.7 MB more at 9,000. A node that restarts in the three minutes before loses that report.
   The marked tickets have 54 random bits, where a new store's have 46. The switch now also waits while over a tenth are behind and over a tenth dead, where the two could be a third together. Colluders need 5% of the honest for that, as they do to keep the notice from beginning.
-- **Tests.** `NewRules.WaitIfAFewGoBackAtTheLastMomentWhileAQuarterAreDead` is expected to fail. `WaitAfterASmallerOutageInThatEpoch` and `SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue` fail without the second mend.
-  The first has `SeatNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment`, `WaitAfterAnOutageInTheLastEpochWhoseSignalsCount` and `NewRulesWithFewReports`.
+- **From version 4 on** the log makes that test itself, so release 0.5.0 has neither mend: they ran only under version 3. The tests now play the switch from version 4, where the case under "Left" passes.
+  Two others fail there, as they would with release 0.4.0. Relays that go back just as reports are due have no time to report, so their last signals stand. If they and the dead are half of the relays, the draw takes that for a stall, and seats them.
+- **Tests.** `NewRules.SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue` and `NewRulesInASmallNetwork.WaitIfMostGoBackJustAsReportsAreDue` are expected to fail.

@@ -1,7 +1,6 @@
 #include "lab/sim/checker.h"
 
 #include "protocol/epoch/journal.h"
-#include "protocol/quarantine/census.h"
 
 namespace driftway::sim {
 namespace {
@@ -28,11 +27,15 @@ std::optional<Epoch> last_report_if_a_senders(const ReferenceLog& reference, con
   const Roster roster = machine.disk.load<State>(Table::kState, machine.head().epoch).value().roster;
   const auto relay = std::ranges::find(roster, key, [](const Relay& each) { return each.entry.key; });
   const std::optional<Epoch> last = relay != roster.end() ? relay->last_report : std::nullopt;
-  if (!last || !reference[*last].context->has_tickets() || !reference[*last].block) return std::nullopt;
+  if (!last || !reference[*last].block) return std::nullopt;
   const std::optional<RelayIndex> then = reference[*last].context->relay_with(key);
   if (!then) return std::nullopt;
   const Part& report = *find_part(reference[*last].block->body[Section::kReports], then->value);
   return body_of<Report>(report.bytes).is_short ? std::nullopt : last;
+}
+
+bool has_no_ticket_for(const PublicKey& key, const Machine& machine) {
+  return named_tickets(machine.disk.load<State>(Table::kState, machine.head().epoch).value(), {key}).empty();
 }
 
 std::string name_of(Topic topic) {
@@ -46,19 +49,15 @@ std::string name_of(Topic topic) {
 
 }  // namespace
 
-bool are_too_many_in_quarantine(std::size_t seats, const Context& context) {
-  if (context.has_tickets()) return !is_quorum(context.keys.size() - seats, context.keys.size());
-  std::set<PublicKey> relays(context.keys.begin(), context.keys.end());
-  for (const Relay& relay : context.state.roster) relays.insert(relay.entry.key);
-  const std::size_t all = context.keys.size();
-  return is_quorum(seats + std::min((all - 1) / 3, relays.size() * 15 / 100), all);
+bool are_too_many_without_tickets(std::size_t seats, const Context& context) {
+  return !is_quorum(context.keys.size() - seats, context.keys.size());
 }
 
 void Checker::on_recovery(const Machine& machine) {
   TicketsOfAHost& tickets = tickets_[machine.host];
   tickets.lost.merge(tickets.drawn);
   tickets.drawn.clear();
-  tickets.has_lost_the_blank |= machine.disk.get({Table::kTickets}) || reference_.open().context->has_tickets();
+  tickets.has_lost_the_blank = true;
   for (const HostedRelay& relay : machine.installation.settings.relays) on_move(relay.key.public_key());
 }
 
@@ -121,13 +120,7 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
     }
     const Items& items = kept.emplace_back(std::get<Items>(std::move(record)));
     for (const Part& part : items.parts) epochs_[epoch].items_synced[honest.host].add(items.topic, part);
-    const Context& context = *reference_[epoch].context;
     if (items.topic.kind == Kind::kReport) last_attended_[honest.host] = epoch;
-    if (items.topic.kind != Kind::kNonce || context.has_tickets()) continue;
-    for (const Part& part : items.parts) {
-      const PublicKey& key = context.state.roster[part.slot].entry.key;
-      if (honest.hosts(key)) epochs_[epoch].in_quarantine.insert(key);
-    }
   }
   note_tickets(honest, writes);
   for (const Items& items : kept) {
@@ -135,10 +128,7 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
       if (is_own_promise(honest, items, part.slot)) on_signed(honest, items, part);
     }
   }
-  const auto is_about_keys = [](const Write& write) {
-    return write.key.table == Table::kHead || write.key.table == Table::kQuarantine;
-  };
-  if (std::ranges::any_of(writes, is_about_keys)) check_keys(honest);
+  if (std::ranges::count(writes, Key{Table::kHead}, &Write::key) != 0) check_keys(honest);
 }
 
 // A ticket is the host's own if no store has had it before.
@@ -154,11 +144,8 @@ void Checker::note_tickets(const Machine& machine, std::span<const Write> writes
 bool Checker::has_lost_vote(const PublicKey& key, const std::deque<Machine>& everyone) {
   const Context& context = *reference_.open().context;
   const Ticket named = named_tickets(context.state, {key}).at(key);
-  const auto has_it = [&](const Machine& machine) {
-    return machine.hosts(key) && holds_ticket(machine, key, named, context.epoch());
-  };
-  const bool is_lost =
-      context.has_tickets() ? std::ranges::none_of(everyone, has_it) : is_in_quarantine(key, context.epoch());
+  const auto has_it = [&](const Machine& machine) { return machine.hosts(key) && holds_ticket(machine, named); };
+  const bool is_lost = std::ranges::none_of(everyone, has_it);
   if (is_lost) {
     timeline_.note("seat {} has lost its vote, by a fault in epoch {}",
                    std::ranges::find(context.keys, key) - context.keys.begin(),
@@ -167,29 +154,18 @@ bool Checker::has_lost_vote(const PublicKey& key, const std::deque<Machine>& eve
   return is_lost;
 }
 
-bool Checker::holds_ticket(const Machine& machine, const PublicKey& key, Ticket named, Epoch epoch) {
+bool Checker::holds_ticket(const Machine& machine, Ticket named) {
   const TicketsOfAHost& tickets = tickets_[machine.host];
-  const std::optional<Epoch> lost_in = amnesia_[key].lost_in;
-  const bool was_in_quarantine =
-      lost_in && !reference_[*lost_in].context->has_tickets() && is_in_quarantine(key, epoch);
-  return named == kBlankTicket ? !tickets.has_lost_the_blank && !was_in_quarantine : tickets.drawn.contains(named);
+  return named == kBlankTicket ? !tickets.has_lost_the_blank : tickets.drawn.contains(named);
 }
 
 // By the log and the faults, and not by what the node believes.
 void Checker::check_ticket_is_held(const Machine& machine, const PublicKey& key, Epoch epoch) {
   const Ticket named = named_tickets(reference_[epoch].context->state, {key}).at(key);
-  demand(holds_ticket(machine, key, named, epoch),
+  demand(holds_ticket(machine, named),
          "Abstention: node {} signs in epoch {} under a ticket that its store did not draw, or has lost", machine.host,
          epoch.value);
   ++timeline_.counts["check: signatures under tickets"];
-}
-
-// Whether the log has no ticket for the key, or the node has just skipped epochs that had no tickets.
-bool Checker::has_lost_sight_of(const PublicKey& key, const Machine& machine) const {
-  const Head head = machine.head();
-  const auto state = machine.disk.load<State>(Table::kState, head.epoch).value();
-  if (machine.disk.get({Table::kTickets}) && named_tickets(state, {key}).empty()) return true;
-  return head.skipped && head.skipped->end == head.epoch && !reference_[head.skipped->first].context->has_tickets();
 }
 
 void Checker::check_keys(const Machine& machine) {
@@ -197,12 +173,10 @@ void Checker::check_keys(const Machine& machine) {
     return amnesia_[relay.key.public_key()].has_forgotten;
   });
   for (const PublicKey& key : std::exchange(free_keys_[machine.host], machine.head().hosted.value())) {
-    demand(has_forgotten || !machine.holds_back(key) || has_lost_sight_of(key, machine) ||
+    demand(has_forgotten || !machine.holds_back(key) || has_no_ticket_for(key, machine) ||
                last_report_if_a_senders(reference_, key, machine) > last_attended_[machine.host],
            "Abstention: node {} has lost nothing, and yet believes that it has", machine.host);
   }
-  const auto stored = machine.disk.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
-  for (const PublicKey& key : stored.keys) amnesia_[key].nonces.insert(stored.nonce);
 }
 
 void Checker::on_outcome(const Machine& honest, std::span<const Write> writes, const std::deque<Machine>& everyone) {
@@ -217,10 +191,8 @@ void Checker::on_signed(const Machine& machine, const Items& items, const Part& 
   const std::uint32_t epoch = items.epoch.value;
   Signatures& signatures = epochs_[items.epoch];
   const PublicKey& key = signer_of(items, part.slot);
-  const bool has_tickets = reference_[items.epoch].context->has_tickets();
-  if (has_tickets) check_ticket_is_held(machine, key, items.epoch);
-  const bool in_quarantine = !has_tickets && is_in_quarantine(key, items.epoch);
-  const bool excused = in_quarantine || items.epoch <= amnesia_[key].excused_through;
+  check_ticket_is_held(machine, key, items.epoch);
+  const bool excused = items.epoch <= amnesia_[key].excused_through;
   const auto [first, is_new] = signatures.synced.try_emplace({items.topic, part.slot}, part.bytes);
   demand(first->second == part.bytes || excused, "Equivocation: node {} signed a second {} in epoch {}", node,
          name_of(items.topic), epoch);
@@ -237,7 +209,6 @@ void Checker::on_signed(const Machine& machine, const Items& items, const Part& 
   }
   if (!items.topic.holds_votes()) return;
   const auto vote = body_of<Vote>(part.bytes);
-  if (in_quarantine) check_echo(machine, items.epoch, vote);
   signatures.voters[vote].add(part.slot);
   if (is_new && part.slot == items.parts.front().slot) {
     timeline_.note("node {} casts its {} of epoch {} {}", node, name_of(items.topic), epoch,
@@ -273,48 +244,6 @@ void Checker::check_lock(const Machine& machine, Epoch epoch, const Vote& vote) 
   }
 }
 
-// By the log, and not by what the node believes.
-bool Checker::is_in_quarantine(const PublicKey& key, Epoch epoch) {
-  Amnesia& amnesia = amnesia_[key];
-  const auto is_its_nonce = [&](const Part& part) { return amnesia.nonces.contains(body_of<Digest>(part.bytes)); };
-  const auto is_its_enrolment = [&](const Part& part) {
-    const auto change = body_of<Change>(part.bytes);
-    const auto* enrolment = std::get_if<Enrolment>(&change.request);
-    return enrolment != nullptr && enrolment->entry.key == key;
-  };
-  for (Epoch earlier = amnesia.lost_in.value_or(epoch); earlier < epoch; earlier = earlier + 1) {
-    if (reference_[earlier].context->has_tickets()) break;
-    const Body& body = reference_[earlier].block->body;
-    if (std::ranges::any_of(body[Section::kNonces], is_its_nonce) ||
-        (!reference_[earlier].context->relay_with(key) &&
-         std::ranges::any_of(body[Section::kChanges], is_its_enrolment))) {
-      if (!std::exchange(amnesia.is_served, true)) ++timeline_.counts["check: abstentions served"];
-      return false;
-    }
-  }
-  return amnesia.lost_in.has_value();
-}
-
-void Checker::check_echo(const Machine& machine, Epoch epoch, const Vote& vote) {
-  Signatures& signatures = epochs_[epoch];
-  const Context& context = *reference_[epoch].context;
-  const CommitteeKeys& keys = context.keys;
-  std::size_t passed_over = 0;
-  for (std::uint32_t seat = 0; seat < keys.size(); ++seat) {
-    const PublicKey& key = keys[seat];
-    if (signatures.voters[vote].has(seat) || population_.colludes(key)) continue;
-    ++passed_over;
-    demand(signatures.in_quarantine.contains(key) || machine.holds_back(key) ||
-               (is_in_quarantine(key, epoch) && !context.relay_with(key)),
-           "Abstention: node {} is in quarantine, and casts a vote in epoch {} that seat {} has not", machine.host,
-           epoch.value, seat);
-  }
-  demand(!are_too_many_in_quarantine(passed_over, context),
-         "Abstention: node {} copies a vote in epoch {}, though colluders and seats in quarantine may be a quorum",
-         machine.host, epoch.value);
-  ++timeline_.counts["check: votes in quarantine"];
-}
-
 // Colluders count on every side, whether or not they have a machine there.
 void Checker::check_side(const Machine& machine, Epoch epoch, const std::deque<Machine>& everyone) {
   const Cut& cut = fabric_.cut();
@@ -346,7 +275,6 @@ void Checker::check_final_block(Epoch epoch) {
          "Inclusion: the reports in the block of epoch {} are not those that f+1 of its lists name", epoch.value);
   Bitmap due = named(&List::nonces);
   for (const Part& part : body[Section::kNonces]) {
-    if (!record.context->has_tickets()) break;
     if (const auto ticket = body_of<Ticket>(part.bytes); ticket == with_rank(ticket, TicketRank::kReclaim))
       due.add(part.slot);
   }
@@ -363,12 +291,8 @@ void Checker::check_final_block(Epoch epoch) {
 
 void Checker::check_sent_nonce(const Machine& honest, const Items& items, const Part& part) {
   const Context& context = *reference_[items.epoch].context;
-  if (context.has_tickets()) {
-    demand(!honest.hosts(signer_of_ticket(context, part.slot)) || every_ticket_.contains(body_of<Ticket>(part.bytes)),
-           "Sync: node {} sent a ticket in epoch {} before it was on its disk", honest.host, items.epoch.value);
-  } else if (items.topic == Census::kAnswers && body_of<Bitmap>(part.bytes).has(part.slot)) {
-    epochs_[items.epoch].in_quarantine.insert(context.keys.at(part.slot));  // A seat without a slot declares so.
-  }
+  demand(!honest.hosts(signer_of_ticket(context, part.slot)) || every_ticket_.contains(body_of<Ticket>(part.bytes)),
+         "Sync: node {} sent a ticket in epoch {} before it was on its disk", honest.host, items.epoch.value);
 }
 
 void Checker::on_send(const Machine& honest, const Bytes& message) {

@@ -11,8 +11,8 @@
 
 namespace driftway::sim {
 
-// Whether the log must pause: they and 15% of the relays can be a quorum, or with tickets, the rest are none.
-bool are_too_many_in_quarantine(std::size_t seats, const Context& context);
+// Whether the log must pause: the other seats are no quorum.
+bool are_too_many_without_tickets(std::size_t seats, const Context& context);
 
 class Checker {
  public:
@@ -23,7 +23,7 @@ class Checker {
   void on_commit(const Machine& honest, std::span<const Write> writes);
   void on_send(const Machine& honest, const Bytes& message);
 
-  void on_recovery(const Machine& machine);  // Its keys are in quarantine from now on.
+  void on_recovery(const Machine& machine);  // Its keys have lost their tickets.
   void on_move(const PublicKey& key);        // Likewise, on the node that takes it in.
   void on_revival(const Machine& machine);   // It had lost nothing after all, and its keys vote again.
   void on_clone(const Machine& original, const Machine& clone);  // Both count against f, as after a rollback.
@@ -40,7 +40,6 @@ class Checker {
     std::map<Host, Pool> items_synced;
     std::map<Host, Bitmap> listed;
     std::map<Vote, Bitmap> voters;
-    std::set<PublicKey> in_quarantine;  // By their own word.
     Bitmap ever_listed;
     std::optional<Bitmap> nonces_in_every_list;
     std::optional<Time> first_vote_at;
@@ -48,9 +47,7 @@ class Checker {
   };
   struct Amnesia {
     bool has_forgotten = false;
-    bool is_served = false;
     std::optional<Epoch> lost_in;
-    std::set<Digest> nonces;  // That its node has drawn since.
     std::optional<Epoch> excused_through;
   };
   struct TicketsOfAHost {
@@ -65,17 +62,14 @@ class Checker {
   };
 
   void note_tickets(const Machine& machine, std::span<const Write> writes);
-  bool holds_ticket(const Machine& machine, const PublicKey& key, Ticket named, Epoch epoch);
+  bool holds_ticket(const Machine& machine, Ticket named);
   void check_ticket_is_held(const Machine& machine, const PublicKey& key, Epoch epoch);
   void check_sent_nonce(const Machine& honest, const Items& items, const Part& part);
   bool is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const;
   void on_signed(const Machine& machine, const Items& items, const Part& part);
   void check_lock(const Machine& machine, Epoch epoch, const Vote& vote);
   const PublicKey& signer_of(const Items& items, std::uint32_t slot) const;
-  bool has_lost_sight_of(const PublicKey& key, const Machine& machine) const;
   void check_keys(const Machine& machine);
-  bool is_in_quarantine(const PublicKey& key, Epoch epoch);
-  void check_echo(const Machine& machine, Epoch epoch, const Vote& vote);
   void check_side(const Machine& machine, Epoch epoch, const std::deque<Machine>& everyone);
   void check_final_block(Epoch epoch);
 

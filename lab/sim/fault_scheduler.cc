@@ -47,8 +47,7 @@ FaultScheduler::FaultScheduler(Simulation& simulation, Faults& faults, Senders& 
       [this](Machine& /*machine*/) { faults_.cut_all_power(draw_duration()); },
       [this](Machine& /*machine*/) { senders_.at_next_saved = [this] { faults_.cut_all_power(draw_duration()); }; },
   };
-  if (simulation.shape.tickets != Tickets::kNever)
-    kinds_.emplace_back([this](Machine& /*machine*/) { remount_many(); });
+  kinds_.emplace_back([this](Machine& /*machine*/) { remount_many(); });
   const double breadth = dice_.between(0.15, 0.8);
   std::erase_if(kinds_, [&](const auto& /*kind*/) { return !dice_.chance(breadth); });
   if (simulation.shape.address_for_each_relay && simulation.shape.closed_nodes == 0) {
@@ -132,7 +131,7 @@ void FaultScheduler::step_many_clocks() {
 }
 
 bool FaultScheduler::is_recovering(const Machine& machine) const {
-  return forgetful_.contains(machine.host) || machine.has_quarantine() || machine.head().skipped;
+  return forgetful_.contains(machine.host) || machine.holds_any_back() || machine.head().skipped;
 }
 
 // Whatever committee is drawn, no quorum of it has forgotten, or else the log itself could be gone.
@@ -161,7 +160,7 @@ void FaultScheduler::lose_disk(Machine& machine) {
     spare_faults_ -= relays;
     forgetful_.insert(machine.host);
   }
-  const std::uint32_t losses = simulation_.shape.tickets == Tickets::kNever ? 3 : 4;
+  const std::uint32_t losses = 4;
   faults_.lose_disk(machine, static_cast<Loss>(dice_.below(losses)), backups_.at(machine.host));
 }
 

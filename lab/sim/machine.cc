@@ -1,7 +1,5 @@
 #include "lab/sim/machine.h"
 
-#include "protocol/quarantine/door.h"
-
 namespace driftway::sim {
 namespace {
 
@@ -95,10 +93,10 @@ bool Machine::hosts(const PublicKey& key) const {
 
 bool Machine::holds_back(const PublicKey& key) const {
   const Head stored = head();
-  return hosts(key) && (has_lost_votes(stored) || (stored.hosted && !std::ranges::binary_search(*stored.hosted, key)));
+  return hosts(key) && (stored.quarantine || (stored.hosted && !std::ranges::binary_search(*stored.hosted, key)));
 }
 
-bool Machine::has_quarantine() const {
+bool Machine::holds_any_back() const {
   return std::ranges::any_of(installation.settings.relays,
                              [&](const HostedRelay& relay) { return holds_back(relay.key.public_key()); });
 }

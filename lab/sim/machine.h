@@ -64,8 +64,8 @@ class Machine {
   bool is_running() const { return is_up() && !paused_; }
   bool is_honest() const { return !installation.colludes; }
   bool hosts(const PublicKey& key) const;
-  bool holds_back(const PublicKey& key) const;  // By its disk: it hosts the key, and has it in quarantine.
-  bool has_quarantine() const;
+  bool holds_back(const PublicKey& key) const;  // By its disk: it hosts the key, and may not vote for it.
+  bool holds_any_back() const;
   bool answers_probes(Epoch epoch) const { return is_running() && probing_ == epoch; }
   NodeView view() const { return protocol_->view(); }
   Head head() const { return disk.load<Head>(Table::kHead).value(); }

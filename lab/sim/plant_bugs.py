@@ -18,16 +18,11 @@ class Bug:
     file: str
     right: str
     wrong: str
-    removed: str | None = None  # A second defence, in the same file.
 
     def planted_in(self, source: str) -> str:
-        for right, wrong in (self.right, self.wrong), (self.removed, ""):
-            if right is None:
-                continue
-            if source.count(right) != 1:
-                sys.exit(f"{self.name}: src/{self.file} no longer has {right!r} exactly once")
-            source = source.replace(right, wrong)
-        return source
+        if source.count(self.right) != 1:
+            sys.exit(f"{self.name}: src/{self.file} no longer has {self.right!r} exactly once")
+        return source.replace(self.right, self.wrong)
 
 
 BUGS = [
@@ -73,23 +68,10 @@ BUGS = [
         "",
     ),
     Bug(
-        "quarantine-ends-without-nonce",
-        "protocol/quarantine/quarantine.cc",
-        "return nonce != nullptr && is_own_nonce(*nonce);",
-        "return true;",
-    ),
-    Bug(
-        "quarantine-follows-any-seat",
-        "protocol/quarantine/quarantine_guard.cc",
-        "if (sources.count() + in_quarantine_.count() != context_.keys.size())",
-        "if (sources.empty())",
-    ),
-    Bug("colluders-not-counted", "protocol/quarantine/quarantine_guard.cc", " + most_colluding_ <", " <"),
-    Bug(
         "leaver-goes-too-soon",
         "protocol/epoch/roster_changes.cc",
-        "if (context_.relay_with(key)) return",
-        "if (false) return",
+        "if (context_.relay_with(key)) {",
+        "if (false) {",
     ),
     Bug("wild-close-is-awaited", "protocol/epoch/cutoff.cc", "context_.epoch() != Epoch{0} &&", "false &&"),
     Bug(
@@ -129,18 +111,17 @@ BUGS = [
 HELD, GUARD, NODE = "protocol/epoch/held_tickets.cc", "protocol/epoch/ticket_guard.cc", "protocol/protocol.cc"
 # Those of spec/tickets.pml that the code can have, and some that few seeds meet. tests/lab_sim must catch them.
 BUGS_FOR_SCENARIOS = [
-    Bug("no-ticket-needed", "protocol/epoch/vote_guard.cc", "? free_ : held_back_", "|| true ? free_ : held_back_"),
+    Bug("no-ticket-needed", GUARD, "? free_ : held_back_", "|| true ? free_ : held_back_"),
     Bug(
         "any-new-store-is-a-founder",
-        "protocol/quarantine/door.cc",
-        "  forget_quarantine(local_, outbox_);",
-        "for (const auto& relay : local_.settings.relays) tickets.push_back({relay.key.public_key()});"
-        "forget_quarantine(local_, outbox_);",
+        NODE,
+        "if (head.quarantine) return erase",
+        "if (head.quarantine && head.hosted) return erase",
     ),
     Bug("draws-repeat", GUARD, "local_.fresh_entropy().", 'hash_of("repeated", key, context_.epoch()).'),
     Bug("no-stamp", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = false;"),
     Bug("stamp-erases", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = true;"),
-    Bug("recover-keeps-tickets", NODE, "erase_tickets(local_, outbox_);", "local_.head.quarantine.reset();"),
+    Bug("recover-keeps-tickets", NODE, "return erase_tickets(local_, outbox_);", "head.quarantine.reset();"),
     Bug("own-signature-erases-nothing", GUARD, "erase_tickets(local_, outbox_);", ""),
     Bug("no-renewal", GUARD, "return usual_if(turn_ >= Turn::kRenewals);", "return std::nullopt;"),
     Bug(
@@ -156,9 +137,13 @@ BUGS_FOR_SCENARIOS = [
     Bug("no-replacement", GUARD, "std::optional(TicketRank::kReplacement)", "std::optional(TicketRank::kUsual)"),
     Bug("no-reclaim", GUARD, "return TicketRank::kReclaim;", ";"),
     Bug("leader-may-drop-reclaims", GUARD, "demanded_reclaims_ = reclaims;", ";"),
-    Bug("switch-trusts-a-skip", "protocol/quarantine/door.cc", "{}, has_skipped}", "{}, false}"),
     Bug("twin-is-ignored", GUARD, "suspend_tickets(local_, outbox_, keys);", ""),
-    Bug("any-key-is-a-twin", "protocol/peers/roll_call.cc", "(for_twins || context", "(!for_twins && context"),
+    Bug(
+        "any-key-is-a-twin",
+        "protocol/peers/roll_call.cc",
+        "!voting_.has(seat.value)",
+        "(!for_twins && !voting_.has(seat.value))",
+    ),
     Bug(
         "ticket-leaves-before-sync",
         "protocol/epoch/journal.cc",
@@ -169,11 +154,11 @@ BUGS_FOR_SCENARIOS = [
         "new-ticket-replaces-old",
         HELD,
         "if (drawn.empty()) return;",
-        "if (drawn.empty()) return; local.tickets.emplace();",
+        "if (drawn.empty()) return; local.tickets.clear();",
     ),
     Bug("any-epochs-far-close", "protocol/epoch/cutoff.cc", "(theirs.epoch == epoch && theirs.close", "(theirs.close"),
     Bug("blocks-pile-up", "protocol/epoch/voter.cc", "    drop_old_blocks();", ""),
-    Bug("go-between-fetches-nothing", "protocol/epoch/open_epoch.cc", "follows_votes() && !guard_->votes()", "false"),
+    Bug("go-between-fetches-nothing", "protocol/epoch/open_epoch.cc", "follows_votes() && !guard_.votes()", "false"),
     Bug("no-carry-over", "log/tickets.cc", "latest = state.tickets;", "latest;"),
     Bug(
         "enrolment-has-no-ticket",
@@ -181,16 +166,8 @@ BUGS_FOR_SCENARIOS = [
         "hold_tickets(local_, outbox_, first_tickets);",
         "",
     ),
-    Bug("relaunch-ignores-tickets", "protocol/moved_keys.cc", "if (has_tickets(rules, newest))", "if (false)"),
-    Bug(
-        "unknown-key-is-trusted",
-        "protocol/quarantine/quarantine.cc",
-        "head.hosted ? !is_in_quarantine(local, key) :",
-        "head.hosted ? !is_in_quarantine(local, key) || !context.relay_with(key) :",
-        removed="\n  if (keys.empty()) return;\n"
-        "  std::ranges::copy(free_keys_without_slots(local, context), std::back_inserter(keys));\n"
-        "  begin_quarantine(local, outbox, keys);",
-    ),
+    Bug("relaunch-ignores-tickets", "protocol/moved_keys.cc", "lost.push_back(key);", ";"),
+    Bug("unknown-key-is-trusted", NODE, "head.hosted ? local_.may_vote_for(key) :", "head.hosted ? true :"),
 ]
 
 

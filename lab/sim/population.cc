@@ -7,7 +7,6 @@ namespace driftway::sim {
 namespace {
 
 constexpr std::uint16_t kPort = 7000;
-constexpr RuleVersion kLastWithoutTickets{2};
 constexpr std::uint32_t kUpgradeNoticeEpochs = 2;
 
 Scenario draw_truth(const Shape& shape, Dice& dice) {
@@ -21,14 +20,10 @@ Scenario draw_truth(const Shape& shape, Dice& dice) {
 
 Listing listing_of(const HostedRelay& relay) { return {relay.key.public_key(), relay.description.addresses}; }
 
-RuleVersion first_rules_of(const Shape& shape) {
-  return shape.tickets == Tickets::kFromGenesis ? shape.first_rules : kLastWithoutTickets;
-}
-
 // Every node knows the later versions, so a notice begins with the first reports.
 RuleBook rules_of(const Shape& shape) {
-  RuleBook book = shape.real_audit ? RuleBook::released() : quick_rules();
-  book.versions.resize((shape.tickets == Tickets::kNever ? kLastWithoutTickets : shape.last_rules).value);
+  RuleBook book = shape.real_audit ? RuleBook::released() : quick_rules(shape.last_rules.value);
+  book.versions.resize(shape.last_rules.value, Rules(book.versions.back()));
   return book;
 }
 
@@ -37,11 +32,10 @@ RuleBook rules_of(const Shape& shape) {
 std::string Shape::describe() const {
   return fmt::format(
       "{} honest relays on {} nodes, {} colluders on {}, {} followers; {} seats for {} epochs of {} s; {} recent; {} "
-      "audit; {} closed; {} kinds of address{}; {} version {}",
+      "audit; {} closed; {} kinds of address{}; from version {}",
       honest_relays, honest_nodes, colluding_relays, colluding_nodes, followers, seats, term_epochs,
       epoch_length.count(), recent_epochs, real_audit ? "real" : "quick", closed_nodes, families.size(),
-      address_for_each_relay ? ", one for each relay" : "", tickets == Tickets::kNever ? "on" : "from",
-      first_rules_of(*this).value);
+      address_for_each_relay ? ", one for each relay" : "", first_rules.value);
 }
 
 Population::Population(const Shape& shape, std::uint64_t seed)
@@ -49,7 +43,7 @@ Population::Population(const Shape& shape, std::uint64_t seed)
   for (std::uint32_t node = 0; node < shape.honest_nodes + shape.colluding_nodes + shape.followers; ++node) {
     founders_.push_back(empty_node(shape.families[node % shape.families.size()]));
   }
-  Genesis genesis{.format = genesis_format(first_rules_of(shape)),
+  Genesis genesis{.format = genesis_format(shape.first_rules),
                   .name = "simulation",
                   .first_close = kBeginning + shape.epoch_length,
                   .epoch_length = shape.epoch_length,

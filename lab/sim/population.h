@@ -6,9 +6,6 @@
 
 namespace driftway::sim {
 
-// They came with version 3 of the rules. Without them a network runs version 2.
-enum class Tickets : std::uint8_t { kNever, kFromGenesis, kAfterAnUpgrade };
-
 // Nodes are numbered in this order: honest hosts, colluding hosts, followers.
 struct Shape {
   std::uint32_t honest_nodes = 4;
@@ -27,9 +24,8 @@ struct Shape {
   std::uint32_t recent_epochs = NodeSettings{}.recent_epochs;
   std::uint32_t most_changes = 4;
   bool real_audit = false;
-  Tickets tickets = Tickets::kFromGenesis;
-  RuleVersion first_rules = kNewestRules;  // If it has tickets from genesis.
-  RuleVersion last_rules = kNewestRules;   // If it has tickets at all.
+  RuleVersion first_rules = kNewestRules;
+  RuleVersion last_rules = kNewestRules;  // One beyond the newest is a copy of that.
   std::uint32_t most_newcomers = 64;
 
   std::string describe() const;

@@ -44,10 +44,11 @@ Assessment judge_by_answers(std::uint16_t version, const AuditParameters& parame
 RuleBook quick_rules(std::uint16_t versions) {
   RuleBook book = RuleBook::released();
   book.versions.resize(versions, Rules(book.versions.back()));
-  for (std::uint16_t version = 1; Rules & rules : book.versions) {
+  for (std::uint16_t version = kOldestRules.value; version <= versions; ++version) {
+    Rules& rules = book.versions[version - 1];
     rules.draw_schedule = draw_ring;
-    rules.judge = [version = version++](const AuditParameters& parameters, std::span<const Auditee> subjects,
-                                        const Draw& draw, const Measurements& measurements, Epoch) {
+    rules.judge = [version](const AuditParameters& parameters, std::span<const Auditee> subjects, const Draw& draw,
+                            const Measurements& measurements, Epoch) {
       return judge_by_answers(version, parameters, subjects, draw.schedule, measurements);
     };
     rules.explain = {};

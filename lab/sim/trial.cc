@@ -9,7 +9,6 @@ namespace {
 
 constexpr std::uint32_t kMostNodesTimesSeats = 1536;  // Every member's node checks every seat's work.
 constexpr Seconds kMostSkew{2};
-constexpr RuleVersion kFirstWithTickets{3};
 
 template <typename Value>
 Value one_of(Dice& dice, std::initializer_list<Value> values) {
@@ -55,20 +54,20 @@ Shape with_addresses(Shape shape, Dice dice) {
   return shape;
 }
 
+// Three seeds in four switch to new rules among the faults.
 Shape with_versions(Shape shape, std::uint64_t seed) {
   if (seed % 4 == 1) return shape;
-  if (seed % 2 == 0) shape.tickets = Tickets::kAfterAnUpgrade;
-  shape.first_rules = kFirstWithTickets;
+  shape.first_rules = kOldestRules;
+  shape.last_rules = std::max(kNewestRules, kOldestRules + 1);
   return shape;
 }
 
-// A version after 3 may start with a committee of three quarters of the relays. Colluders in f seats of a full one,
+// A new version may start with a committee of three quarters of the relays. Colluders in f seats of a full one,
 // who are far over 15%, can then have more than f.
 bool is_captured_by_a_switch(const Simulation& simulation) {
   const Context& context = *simulation.reference.open().context;
   const auto colludes = [&](const PublicKey& key) { return simulation.population.colludes(key); };
-  return context.state.rules >
-             std::max(kFirstWithTickets, simulation.reference[context.epoch() - 1].context->state.rules) &&
+  return context.state.rules > simulation.reference[context.epoch() - 1].context->state.rules &&
          100 * simulation.shape.colluding_relays > 15 * context.state.roster.size() &&
          std::cmp_greater(std::ranges::count_if(context.keys, colludes), context.thresholds.most_faulty());
 }
@@ -144,11 +143,10 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 's'};
   Shape shape = with_versions(with_addresses(draw_shape(dice, options.seats), {seed, 'a'}), seed);
   if (options.is_hourly) shape = with_epochs_of(shape, std::chrono::hours{1});
-  if (options.stays_on_version_2) shape.tickets = Tickets::kNever;
   try {
     return play(shape, seed, dice, options);
   } catch (const Captured&) {
-    shape.last_rules = kFirstWithTickets;
+    shape.last_rules = shape.first_rules;
     TrialResult result = play(shape, seed, dice, options);
     ++result.counts["seeds: played again without a switch that gave colluders over f seats"];
     return result;

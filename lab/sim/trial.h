@@ -11,9 +11,7 @@ struct TrialOptions {
   std::uint32_t seats = 0;  // 0: a small committee, drawn by the seed.
   std::uint32_t faulty_epochs = 12;
   std::size_t trace_lines = 60;
-  // Otherwise even seeds begin on version 2, and odd ones on the newest or on 3 in turn. They switch among the faults.
   bool is_hourly = false;
-  bool stays_on_version_2 = false;
 };
 
 struct TrialResult {

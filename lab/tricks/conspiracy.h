@@ -24,7 +24,7 @@ enum class Trick : std::uint8_t {
   kFalseOpenings,  // And false endorsements.
   kTwoReports,
   kFillQueue,    // A roster change from every relay in every epoch.
-  kFalseNonces,  // Every relay claims to be in quarantine, with a different nonce for each peer.
+  kFalseNonces,  // Every relay draws tickets of every rank, and different ones for each peer.
   // As peers.
   kLieAboutProgress,
   kNeverDeliver,  // They offer everything.

@@ -58,10 +58,6 @@ Items Forger::idle_changes() const {
 Items Forger::nonces(const Digest& nonce) const {
   Items items{context_.epoch(), {Kind::kNonce}};
   for (const auto& [relay, key] : roles.relays) {
-    if (!context_.has_tickets()) {
-      items.parts.push_back(sign(*key, Purpose::kNonce, relay.value, nonce));
-      continue;
-    }
     for (const TicketRank rank : {TicketRank::kUsual, TicketRank::kReplacement, TicketRank::kReclaim}) {
       const std::optional<std::uint32_t> slot = ticket_slot_of(context_, key->public_key(), rank);
       if (slot)

@@ -1,1 +1,1 @@
-driftway_library(lab_world driftway_study driftway_log CLI11::CLI11)
+driftway_library(lab_world driftway_study driftway_rule_book CLI11::CLI11)

@@ -1,6 +1,7 @@
 // Plays a plot against a rule, without packets.
 #pragma once
 
+#include "frozen/rule_book/rule_book.h"
 #include "lab/world/accuracy.h"
 #include "lab/world/plot.h"
 #include "log/rules.h"
@@ -42,7 +43,7 @@ class BuiltInRule final : public Rule {
  private:
   KeptStanding standing_of(const StudyRoster& roster, std::size_t row) const;
 
-  const RuleBook book_ = RuleBook::released();
+  const RuleBook book_ = every_version();
   const AuditParameters parameters_ = AuditParameters::built_in();
   RuleVersion version_;
   std::optional<Epoch> switch_at_;

@@ -1,5 +1,6 @@
 #include "api/accounts.h"
 
+#include "api/explanation_json.h"
 #include "protocol/common/timeouts.h"
 
 namespace driftway {
@@ -9,6 +10,7 @@ constexpr int kPauseWhileClosingS = 10;  // So that the attempts of a command th
 
 std::shared_ptr<const EpochAccounts> judged_again(const EpochAtHand& at_hand) {
   auto state = at_hand.read<State>(Table::kState, "state");
+  if (state.rules < kOldestRules) throw HttpError(HttpStatus::kNotFound, "epoch", "{}", kOfRetiredRules);
   if (const Rules* rules = at_hand.network->rules.find(state.rules); rules == nullptr || !rules->explain) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "this program cannot explain version {} of the rules",
                     state.rules.value);

@@ -13,7 +13,6 @@ struct CounterHelp {
 
 inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"blocks_dropped", "Blocks that this node let go of while it voted on an epoch."},
-    {"blocks_fetched_by_tags", "Blocks that were put together from items that the node already held."},
     {"blocks_judged", "Blocks whose verdict this node has computed."},
     {"directory_errors", "Times that the directory could not be read, so that the last good one was kept."},
     {"due_changes_fetched", "Roster changes that this node lacked when it led a view, and got from other members."},
@@ -69,7 +68,7 @@ inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"rule_failures", "Times that the scoring rule failed on a block."},
     {"steps", "Events that the protocol has handled."},
     {"store_commits", "Transactions written to the store."},
-    {"unfair_blocks", "Proposed blocks that this node found to leave out a ticket or a waiting roster change."},
+    {"unfair_blocks", "Proposed blocks that this node found to leave out a ticket."},
     {"views_timed_out", "Votes of this node to pass over a leader."},
 });
 

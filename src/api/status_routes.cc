@@ -60,6 +60,10 @@ std::vector<std::string> troubles(const Call& call) {
     return {fmt::format("its disk hangs: a write has not ended in {} s", view.disk_hangs_for->count())};
   }
   if (!view.signed_elsewhere.empty()) found.push_back(keys_run_elsewhere(view));
+  if (view.epoch == Epoch{0} && genesis.first_rules() < kOldestRules) {
+    return {fmt::format("it has yet to find a peer that is past version {} of the rules, and {}",
+                        kOldestRules.value - 1, kHowToReachOldestRules)};
+  }
   const RuleVersion needed = view.upgrade ? view.upgrade->version : view.rules;
   if (needed > call.sources.network->rules.newest()) {
     found.push_back(

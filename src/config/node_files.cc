@@ -8,6 +8,7 @@
 #include "files/access.h"
 #include "files/content.h"
 #include "files/whole_file.h"
+#include "frozen/format1/door.h"
 
 #include "files/system_call.h"
 
@@ -99,20 +100,10 @@ std::shared_ptr<const Network> read_genesis_file(const fs::path& file) {
   try {
     require(!format1::is_genesis(bytes_of(bytes)),
             "it is of format 1. Use the genesis that the network's maintainers make from it with `driftway-audit "
-            "relaunch`");
+            "relaunch` of release 0.4.0");
     return std::make_shared<const Network>(decode<Genesis>(bytes_of(bytes)));
   } catch (const Invalid& cause) {
     throw Error("{} is not a genesis file that this program can use: {}", file.string(), binary_fault(bytes, cause));
-  }
-}
-
-std::shared_ptr<const format1::Network> read_format1_genesis_file(const fs::path& file) {
-  const std::string bytes = read_file(file);
-  if (!format1::is_genesis(bytes_of(bytes))) return nullptr;
-  try {
-    return format1::network_of(bytes_of(bytes));
-  } catch (const Invalid& cause) {
-    throw Error("{} is not a genesis file: {}", file.string(), cause.what());
   }
 }
 

@@ -6,7 +6,6 @@
 
 #include "config/config.h"
 #include "directory/directory_watch.h"
-#include "frozen/format1/door.h"
 #include "log/context.h"
 
 namespace driftway {
@@ -23,7 +22,6 @@ std::vector<SecretKey> read_keys_of(const NodeConfig& config);  // By relay. No 
 
 std::shared_ptr<const Network> read_genesis_file(const std::filesystem::path& file);  // Holds encode(genesis).
 // Null if it is newer.
-std::shared_ptr<const format1::Network> read_format1_genesis_file(const std::filesystem::path& file);
 
 DirectoryFeed directory_feed(const NodeConfig& config, const Network& network);
 

@@ -1,1 +1,1 @@
-driftway_library(log driftway_rule1 driftway_rule3)
+driftway_library(log driftway_standing)

@@ -19,10 +19,10 @@ enum class Table : std::uint8_t {
   kVerdict,       // The canonical bytes of a Verdict.
   kSealedAt,      // WallTime: when this node sealed the epoch. Slot 1 of epoch 0 times the open one (cutoff.cc).
   kCustody,       // Custody, under epoch 0: which epochs are here whole.
-  kQuarantine,    // Under epoch 0: QuarantinedKeys, the earlier ones, and an epoch whose block may free them.
+  kQuarantine,    // Only versions 1 and 2 of the rules used it.
   kEarlierState,  // See earlier_logs.h.
   kQueue,         // Under epoch 0: since when each roster change has waited.
-  kTickets,       // Under epoch 0: each HeldTicket, once the store has entered an epoch with tickets.
+  kTickets,       // Under epoch 0: each HeldTicket, once a node has run on the store.
   kLast = kTickets
 };
 
@@ -39,15 +39,9 @@ struct Write {
   std::optional<Bytes> value;  // Empty: erase.
 };
 
-// Marks a store that may have lost votes. At its next start the node takes all its keys out of Head::hosted.
+// Marks a store that may have lost votes. At its next start the node erases its tickets.
 struct Quarantine {
   Digest nonce;
-};
-
-// See past/quarantine/quarantine.h.
-struct QuarantinedKeys {
-  Digest nonce;                 // Drawn after the last of them came in.
-  std::vector<PublicKey> keys;  // Sorted.
 };
 
 // See protocol/epoch/held_tickets.h.

@@ -1,6 +1,7 @@
 #include "log/assessment.h"
 
-#include "log/past.h"
+#include "frozen/format2/relays.h"
+#include "frozen/standing/carry_over.h"
 
 namespace driftway {
 namespace {
@@ -16,7 +17,7 @@ struct Memory {
 };
 
 rule4::Standing recalled(const KeptStanding& kept) {
-  if (!Memory::is_in(kept.memory)) return carried_over(kept);
+  if (!Memory::is_in(kept.memory)) return rule4::carried_over(rule3::recalled(kept));
   rule4::Standing standing = decode<Memory>(kept.memory).standing;
   standing.witness = kept.witness;
   standing.verified_since = kept.verified_since;

@@ -1,7 +1,6 @@
 #include "log/block.h"
 
 #include "log/inclusion.h"
-#include "log/past.h"
 #include "log/piece_range.h"
 #include "log/tickets.h"
 
@@ -12,7 +11,9 @@ constexpr std::uint32_t kPartsTreeBit = 1U << 31;
 constexpr std::uint32_t kPagedStateBit = 1U << 30;
 
 Digest hash_other_parts(const Body& body, bool as_tree) {
-  return as_tree ? other_parts_tree(body).root() : old_hash_of_other_parts(body);
+  if (as_tree) return other_parts_tree(body).root();
+  return hash_of("other-parts", body[Section::kDealings], body[Section::kLists], body[Section::kChanges],
+                 body[Section::kNonces]);
 }
 
 bool ascends(const std::vector<Part>& section) {

@@ -32,6 +32,7 @@ struct Context {
   Seat leader(View view) const { return {leader_order[view.value % leader_order.size()]}; }
   bool takes_reports() const { return state.epoch != Epoch{0} && rules != nullptr; }
   bool has_tickets() const { return rules != nullptr && rules->has_tickets; }
+  bool is_retired() const { return state.rules < kOldestRules; }
   bool has_short_tags() const { return rules != nullptr && rules->has_short_tags; }
   bool has_old_form() const { return !has_tickets(); }  // Of its block, as under versions 1 and 2 of the rules.
   std::vector<Auditee> subjects() const;
@@ -40,7 +41,7 @@ struct Context {
   std::shared_ptr<const Network> network;
   State state;
   Digest state_hash;
-  const Rules* rules;  // Null if this program is too old for the epoch.
+  const Rules* rules;  // Null if this program lacks them.
   Bitmap suspended;    // By the rules, if it knows them.
   Bitmap replaced;  // Likewise. They are not drawn as peers, and count neither among keepers nor toward completeness.
   std::vector<RelayIndex> peers;  // All others.

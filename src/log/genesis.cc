@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "log/past.h"
+#include "frozen/format2/relays.h"
 
 namespace driftway {
 namespace {

@@ -2,8 +2,6 @@
 
 #include <map>
 
-#include "log/past.h"
-
 namespace driftway {
 namespace {
 
@@ -41,7 +39,9 @@ Bitmap Inclusion::changed_slots() const {
 
 bool Inclusion::permits(const Context& context, const Part& checked_change) const {
   const auto change = body_of<Change>(checked_change.bytes);
-  return context.has_old_form() ? old_lists_permit(context, *this, change) : changes.contains(name_of(context, change));
+  if (!context.has_old_form()) return changes.contains(name_of(context, change));
+  const std::optional<Digest> needed = listing_needed(change, context.state.roster);
+  return !needed || listings.contains(*needed);
 }
 
 Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {
@@ -55,11 +55,14 @@ Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {
   for (std::uint32_t relay = 0; relay < context.state.roster.size(); ++relay) {
     if (!listed.has(relay)) inclusion.unlisted.add(relay);
   }
-  inclusion.listings = listings_named_by(enough, lists);
+  std::map<Digest, std::size_t> times_listed;
   std::map<ChangeName, std::size_t> times_named;
   for (const List& list : lists) {
     for (const ChangeName& name : list.changes) {
       if (++times_named[name] == enough) inclusion.changes.insert(name);
+    }
+    for (const Digest& listing : list.listings.value_or(std::vector<Digest>{})) {
+      if (++times_listed[listing] == enough) inclusion.listings.insert(listing);
     }
   }
   inclusion.cutoff = median(lists, &List::time);

@@ -1,7 +1,5 @@
 #include "log/list.h"
 
-#include "log/past.h"
-
 namespace driftway {
 namespace {
 
@@ -39,7 +37,7 @@ void read_names(Reader& reader, List& list) {
 }  // namespace
 
 void List::write(Writer& writer) const {
-  if (listings) return write_old_list(writer, *this);
+  if (listings) return writer.put_all(time, reports, *listings, listed, directory_size, previous_was_late, nonces);
   writer.put_all(time, has_short_tags ? kWithShortTags : kWithLongTags);
   for (const Bitmap* set : {&reports, &listed, &nonces}) set->write_shortest(writer);
   write_names(writer, *this);
@@ -49,7 +47,11 @@ void List::write(Writer& writer) const {
 List List::read(Reader& reader) {
   List list{reader.get<WallTime>()};
   const auto form = Reader(reader).get<std::uint16_t>();
-  if (form != kWithShortTags && form != kWithLongTags) return read_old_list(reader, list.time);
+  if (form != kWithShortTags && form != kWithLongTags) {
+    reader.get_all(list.reports, list.listings.emplace(), list.listed, list.directory_size, list.previous_was_late,
+                   list.nonces);
+    return list;
+  }
   reader.raw(sizeof(form));
   list.has_short_tags = form == kWithShortTags;
   for (Bitmap* set : {&list.reports, &list.listed, &list.nonces}) *set = Bitmap::read_shortest(reader);

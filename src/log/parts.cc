@@ -1,6 +1,5 @@
 #include "log/parts.h"
 
-#include "log/past.h"
 #include "log/tickets.h"
 
 namespace driftway {
@@ -32,7 +31,11 @@ void check_list(const Context& context, const Part& part) {
           "the list names a relay outside the roster");
   require(list.listings.has_value() == context.has_old_form() && list.has_short_tags == context.has_short_tags(),
           "the list has the form of other rules");
-  if (list.listings) return check_old_list(context, list);
+  if (const auto& listings = list.listings) {
+    require(listings->size() <= 2 * context.genesis().most_changes, "the list names too many listings");
+    return require(std::ranges::adjacent_find(*listings, std::greater_equal{}) == listings->end(),
+                   "the list's listings are not ascending");
+  }
   const std::vector<ChangeName>& names = list.changes;
   require(std::ranges::adjacent_find(names, std::greater_equal{}, &ChangeName::slot) == names.end() &&
               (names.empty() || names.back().slot < change_slots(context)),
@@ -52,14 +55,18 @@ void check_change(const Context& context, const Part& part) {
   change.body.check_succession(context.scope(Purpose::kSuccession));
 }
 
+// It stands where later blocks have a ticket.
+void check_nonce(const Context& context, const Part& part) {
+  const Roster& roster = context.state.roster;
+  require(part.slot < roster.size(), "the nonce names no relay of the roster");
+  require(decode<Signed<Digest>>(part.bytes).is_by(roster[part.slot].entry.key, context.scope(Purpose::kNonce)),
+          "the nonce's signature is not its relay's");
+}
+
 }  // namespace
 
 std::size_t nonce_slots(const Context& context) {
   return context.has_tickets() ? slots_of_every_rank(context) : context.state.roster.size();
-}
-
-const PublicKey& signer_of_nonce(const Context& context, std::uint32_t slot) {
-  return context.has_tickets() ? signer_of_ticket(context, slot) : context.state.roster.at(slot).entry.key;
 }
 
 Digest part_hash(ByteView bytes) { return hash_bytes("part", bytes); }

@@ -19,16 +19,14 @@ struct BySection {
   const T& operator[](Section section) const { return sections[static_cast<std::size_t>(section)]; }
 };
 
-// The encoding of a Signed<Report>, Signed<Dealing>, Signed<List> or Signed<Change>, or of a Signed<Digest>: the nonce
-// of a node in quarantine, in the slot of the relay that signed it. Under rules with tickets, that last section has a
-// Signed<Ticket> instead, in the slots of tickets.h.
+// The encoding of a Signed<Report>, Signed<Dealing>, Signed<List>, Signed<Change> or Signed<Ticket>, the last in the
+// slots of tickets.h. Versions 1 and 2 of the rules have a Signed<Digest> for a ticket, in its relay's slot.
 struct Part {
   std::uint32_t slot = 0;
   Bytes bytes;
 };
 
 std::size_t nonce_slots(const Context& context);
-const PublicKey& signer_of_nonce(const Context& context, std::uint32_t slot);
 
 Digest part_hash(ByteView bytes);
 

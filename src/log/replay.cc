@@ -50,8 +50,8 @@ Record load_record(const Archive& archive, Epoch epoch) {
 
 Outcome replay(const Context& context, Record record) {
   if (context.rules == nullptr) {
-    throw Error("epoch {} needs version {} of the rules: upgrade this program", context.epoch().value,
-                context.state.rules.value);
+    throw Error("epoch {} needs version {} of the rules: {}", context.epoch().value, context.state.rules.value,
+                context.is_retired() ? "use driftway-audit-past" : "upgrade this program");
   }
   record.decision.check(context.network->id, context.keys);
   record.seal.check(context.network->id, context.keys);

@@ -22,22 +22,29 @@ struct Rules {
   ChangeRules changes{};
   decltype(&driftway::expire_stated) expire_stated = driftway::expire_stated;
   decltype(&driftway::upgrade_after) upgrade_after = driftway::upgrade_after;
-  // From version 3 on. No later one may turn it off: see journal/tickets.md.
-  bool has_tickets = false;
+  bool has_tickets = true;               // From version 3 on. No later one may turn it off: see journal/tickets.md.
   bool ignores_replaced_relays = false;  // From version 4 on: see Context::replaced.
   bool has_short_tags =
       false;  // Only version 3 names a change by 8 bytes, among which its sender can find a collision.
 };
 
-// The versions that a program knows, from 1 up.
+// Nodes run no version before this one. Those are *retired*: only driftway-audit-past links them, from frozen/.
+inline constexpr RuleVersion kOldestRules{4};
+inline constexpr std::string_view kHowToReachOldestRules =
+    "this release runs none before version 4. Run release 0.4.0 until `status` shows version 4, and then upgrade";
+
+// The versions that a program knows, from 1 up. Those that it lacks have no `judge`.
 struct RuleBook {
   std::vector<Rules> versions;
 
   static RuleBook released();
   RuleVersion newest() const { return {static_cast<std::uint16_t>(versions.size())}; }
   const Rules* find(RuleVersion version) const {
-    return version <= newest() ? &versions.at(version.value - 1) : nullptr;
+    return version <= newest() && versions.at(version.value - 1).judge ? &versions[version.value - 1] : nullptr;
   }
+
+  // What `released` begins with. Only a program's main may set it.
+  static inline std::vector<Rules> retired = std::vector<Rules>(kOldestRules.value - 1);
 };
 
 }  // namespace driftway

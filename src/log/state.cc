@@ -1,11 +1,17 @@
 #include "log/state.h"
 
-#include "log/past.h"
+#include "frozen/format2/relays.h"
 
 namespace driftway {
 namespace {
 
 constexpr std::uint16_t kNewForm = 0x8000;
+
+std::uint16_t rules_and_form_of(ByteView encoded) {
+  State head;
+  Reader(encoded).get_all(head.epoch, head.previous_block, head.beacon, head.closes_at, head.rules);
+  return head.rules.value;
+}
 
 }  // namespace
 
@@ -15,10 +21,10 @@ void State::write(Writer& writer) const {
   writer.put_all(roster, former, tickets);
 }
 
-bool State::has_old_form(ByteView encoded) {
-  State head;
-  Reader(encoded).get_all(head.epoch, head.previous_block, head.beacon, head.closes_at, head.rules);
-  return head.rules.value < kNewForm;
+bool State::has_old_form(ByteView encoded) { return rules_and_form_of(encoded) < kNewForm; }
+
+RuleVersion State::rules_of(ByteView encoded) {
+  return {static_cast<std::uint16_t>(rules_and_form_of(encoded) % kNewForm)};
 }
 
 State State::read(Reader& reader) {

@@ -25,6 +25,7 @@ struct State {
   // lacks the tickets. The top bit of the encoded `rules` tells the forms apart.
   bool has_old_form() const { return tickets.empty(); }
   static bool has_old_form(ByteView encoded);
+  static RuleVersion rules_of(ByteView encoded);
   void write(Writer& writer) const;
   static State read(Reader& reader);
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "log/past.h"
+#include "frozen/format2/table.h"
 
 namespace driftway {
 namespace {

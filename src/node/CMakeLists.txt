@@ -1,1 +1,1 @@
-driftway_library(node driftway_api driftway_config driftway_format1_tools driftway_probe driftway_protocol driftway_store)
+driftway_library(node driftway_api driftway_config driftway_probe driftway_protocol driftway_store)

@@ -47,6 +47,20 @@ void check_network_of(const Archive& archive, const std::filesystem::path& folde
   }
 }
 
+// A store that cannot be read is left to whoever opens it next, who reports that or recovers from it.
+void refuse_retired_folder(const std::filesystem::path& folder, const Network& network) try {
+  if (network.genesis.first_rules() >= kOldestRules || !store_exists(folder)) return;
+  const std::unique_ptr<Archive> archive = open_archive(folder);
+  check_network_of(*archive, folder, network);
+  refuse_retired_store(*archive);
+} catch (const Damaged&) {
+  return;
+} catch (const Unreadable&) {
+  return;
+} catch (const Invalid&) {
+  return;
+}
+
 void note_recovery(const std::filesystem::path& folder) try {
   if (store_exists(folder)) note_doubt(folder);
 } catch (const Error& cause) {
@@ -55,6 +69,7 @@ void note_recovery(const std::filesystem::path& folder) try {
 
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
                                         std::optional<Origin> origin, const std::set<PublicKey>& keys) try {
+  refuse_retired_folder(folder, network);
   if (origin == Origin::kRecovered && store_exists(folder)) {
     note_doubt(folder);
     set_aside_if_damaged(folder, network);

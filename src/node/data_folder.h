@@ -21,6 +21,9 @@ inline constexpr std::string_view kWhatADoubtCosts =
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
                                         std::optional<Origin> origin, const std::set<PublicKey>& keys = {});
 
+// Throws Error if it holds a store that only release 0.4.0 can go on from. It writes nothing.
+void refuse_retired_folder(const std::filesystem::path& folder, const Network& network);
+
 // Keeps any store in `folder` from voting, until a start has committed its recovery or a doubt.
 void note_recovery(const std::filesystem::path& folder);
 

@@ -1,16 +1,13 @@
 #include "node/inherit.h"
 
-#include "frozen/format1_tools/door.h"
 #include "log/replay.h"
 #include "protocol/epoch/journal.h"
+#include "protocol/relaunch.h"
 
 namespace driftway {
 namespace {
 
 constexpr std::size_t kCommitBytes = 16 << 20;
-
-NetworkId id_of(const Network& network) { return network.id; }
-std::optional<Digest> predecessor_of(const Network& network) { return network.genesis.predecessor; }
 
 // Where an old network comes in this one's succession.
 struct LogPlace {
@@ -18,11 +15,11 @@ struct LogPlace {
   std::optional<Predecessor> predecessor;  // Empty if it decided nothing: the one before it then has the generation.
 };
 
-LogPlace place_of(const Archive& store, const Network& network, const Archive& old, const auto& old_network) {
+LogPlace place_of(const Archive& store, const Network& network, const Archive& old, const Network& old_network) {
   std::optional<Digest> sought = network.genesis.predecessor;
   if (!sought) throw Error("this node's genesis was not made by a relaunch");
   for (Generation generation = 1; sought && generation <= kOldestGeneration; ++generation) {
-    if (sought == predecessor_of(old_network)) return {generation};
+    if (sought == old_network.genesis.predecessor) return {generation};
     std::optional<Predecessor> predecessor = load_predecessor(store, generation);
     if (!predecessor) predecessor = predecessor_in(old, old_network, *sought);
     if (!predecessor) {
@@ -30,7 +27,7 @@ LogPlace place_of(const Archive& store, const Network& network, const Archive& o
           "the old folder lacks the block that this node's genesis continues. Give the file that `relaunch` wrote "
           "beside that genesis as --ending, or first inherit the newest of the folders that were published for it");
     }
-    if (predecessor->network == id_of(old_network)) return {generation, std::move(predecessor)};
+    if (predecessor->network == old_network.id) return {generation, std::move(predecessor)};
     sought = predecessor->before;
   }
   throw Error("this node's genesis continues another network");
@@ -57,13 +54,14 @@ std::vector<Write> whole_epoch(const Predecessor& log, const Archive& old, Gener
 std::size_t copy_log(Store& store, const Genesis& genesis, Generation generation, const Predecessor& log,
                      const Archive& old) {
   std::vector<Write> writes = log.writes(generation);
-  const auto add = [&](const auto& handovers) {
-    for (const auto& each : handovers)
-      std::ranges::move(writes_of_handover(generation, each), std::back_inserter(writes));
-  };
+  const auto add = [&](auto more) { std::ranges::move(more, std::back_inserter(writes)); };
   for (Epoch term; term + genesis.term_epochs <= log.last; term = term + genesis.term_epochs) {  // Past any gap.
-    log.format1 ? add(format1::load_handovers(genesis.term_epochs, old, term, term + genesis.term_epochs))
-                : add(load_handovers(genesis, old, term, term + genesis.term_epochs));
+    if (log.format1) {
+      add(format1::writes_of_stored_handover(genesis.term_epochs, old, filed_under(generation, term)));
+      continue;
+    }
+    for (const Handover& each : load_handovers(genesis, old, term, term + genesis.term_epochs))
+      add(writes_of_handover(generation, each));
   }
   std::size_t epochs = 0;
   std::size_t bytes = 0;
@@ -110,13 +108,6 @@ std::optional<Predecessor> predecessor_in(const Archive& old, const Network& net
   });
 }
 
-std::optional<Predecessor> predecessor_in(const Archive& old, const format1::Network& network,
-                                          const Digest& last_block) {
-  return ending_in(network, old, start_of_head(old).epoch, last_block).transform([](ByteView ending) {
-    return Predecessor(ending);
-  });
-}
-
 void inherit_ending(Store& store, const Network& network, ByteView ending) {
   const Predecessor predecessor(ending);
   require(predecessor.last_block == network.genesis.predecessor, "this node's genesis continues another block");
@@ -127,17 +118,8 @@ std::size_t inherit(Store& store, const Network& network, const Archive& old, co
   return copy_logs(store, network.genesis, place_of(store, network, old, old_network), old);
 }
 
-std::size_t inherit(Store& store, const Network& network, const Archive& old, const format1::Network& old_network) {
-  return copy_logs(store, network.genesis, place_of(store, network, old, old_network), old);
-}
-
 void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
                                   const Network& old_network) {
-  check_nothing_is_left_behind(place_of(store, network, old, old_network), old);
-}
-
-void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
-                                  const format1::Network& old_network) {
   check_nothing_is_left_behind(place_of(store, network, old, old_network), old);
 }
 

@@ -24,7 +24,6 @@ Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Paci
              const Digest& entropy, ProbeCounts& counts)
     : pairs_(pairs),
       counts_(counts),
-      marks_ipv4_only_(plan.marks_ipv4_only),
       ends_(plan.ends),
       overtime_ends_(plan.ends + plan.overtime),
       timetable_(pairs, window_for_questions(plan, now), pacing, entropy, counts),
@@ -157,7 +156,7 @@ RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<Families>& co
   if (record.asked < kLeastSamplesIfShort || timetable_.is_starved()) return {};
   const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least();
   if (slowest != Nanoseconds::max()) return RoundTrip::of(std::chrono::ceil<Microseconds>(slowest));
-  for (std::size_t place = 0; marks_ipv4_only_ && place < record.samples.size(); ++place) {
+  for (std::size_t place = 0; place < record.samples.size(); ++place) {
     const PairRecord::Samples& samples = record.samples[place];
     if (family_of(pairs_[pair].endpoints[place].ip) != kIpv4 || samples.answered == 0) continue;
     return RoundTrip::over_ipv4_only(std::min(std::chrono::ceil<Microseconds>(samples.least()), kSlowestOverIpv4Only));

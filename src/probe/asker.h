@@ -64,7 +64,6 @@ class Asker {
 
   std::span<const ProbePair> pairs_;
   ProbeCounts& counts_;
-  bool marks_ipv4_only_;
   std::map<RelayIndex, std::size_t> hosted_;  // Their tasks.
   FineTime ends_;
   FineTime overtime_ends_;

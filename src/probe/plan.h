@@ -28,9 +28,8 @@ struct ProbePlan {
   SteadyTime starts;
   SteadyTime ends;
   std::vector<ProbeTask> tasks;
-  Milliseconds overtime{};       // How long after `ends` a node that has lost time may go on.
-  bool shortens_last = false;    // The last plan goes on with its samples, and only takes these earlier ends.
-  bool marks_ipv4_only = false;  // The epoch's rules can read RoundTrip::over_ipv4_only.
+  Milliseconds overtime{};     // How long after `ends` a node that has lost time may go on.
+  bool shortens_last = false;  // The last plan goes on with its samples, and only takes these earlier ends.
 };
 
 struct RelayResults {

@@ -1,2 +1,2 @@
 # Its subfolders use only the headers events.h, settings.h and view.h from here.
-driftway_library(protocol driftway_quarantine)
+driftway_library(protocol driftway_protocol_sync)

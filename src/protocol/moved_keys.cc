@@ -32,14 +32,13 @@ class Signers {
   }
 
   // `journals` has what each folder that stopped in the epoch holds of it.
-  void tell(Survivors& survivors, const State& state, bool has_tickets,
-            const std::map<const Archive*, Signers>& journals) const {
+  void tell(Survivors& survivors, const State& state, const std::map<const Archive*, Signers>& journals) const {
     for (const auto& signed_in : slots_) {
       const Topic topic = signed_in.first;
       for (const std::uint32_t slot : signed_in.second.members()) {
         // As slots of tickets, the seats come first, then the roster, and then the seats' replacements.
         std::size_t place = slot;
-        if (has_tickets && topic.kind == Kind::kNonce) {
+        if (topic.kind == Kind::kNonce) {
           if (slot < ticket_slots(state) + state.committee.size()) place %= ticket_slots(state);
         } else if (is_by_relays(topic)) {
           place += state.committee.size();
@@ -66,12 +65,7 @@ class Signers {
   std::map<Topic, Bitmap> slots_;
 };
 
-bool has_tickets(const RuleBook& rules, const State& state) {
-  const Rules* its_rules = rules.find(state.rules);
-  return !state.tickets.empty() || (its_rules != nullptr && its_rules->has_tickets);
-}
-
-void note_signers(Survivors& survivors, const RuleBook& rules, const State& state) {
+void note_signers(Survivors& survivors, const State& state) {
   Signers signers;
   std::map<const Archive*, Signers> journals;
   bool has_block = false;
@@ -87,28 +81,26 @@ void note_signers(Survivors& survivors, const RuleBook& rules, const State& stat
     if (block) signers.add(*block);
     has_block |= block.has_value();
   });
-  signers.tell(survivors, state, has_tickets(rules, state), journals);
+  signers.tell(survivors, state, journals);
 }
 
 }  // namespace
 
-void note_keys_that_moved(Survivors& survivors, const RuleBook& rules, const State& newest) {
+void note_keys_that_moved(Survivors& survivors, const State& newest) {
   survivors.note_roster(newest.roster);
-  if (has_tickets(rules, newest)) {
-    survivors.take_keys("the log has given to another store", [&](const Survivor& survivor) {
-      std::vector<PublicKey> lost;
-      for (const auto& [key, ticket] : named_tickets(newest, survivor.keys)) {
-        if (!holds_ticket(*survivor.store, key, ticket)) lost.push_back(key);
-      }
-      return lost;
-    });
-  }
-  note_signers(survivors, rules, newest);
+  survivors.take_keys("the log has given to another store", [&](const Survivor& survivor) {
+    std::vector<PublicKey> lost;
+    for (const auto& [key, ticket] : named_tickets(newest, survivor.keys)) {
+      if (!holds_ticket(*survivor.store, key, ticket)) lost.push_back(key);
+    }
+    return lost;
+  });
+  note_signers(survivors, newest);
   for (const Epoch epoch : survivors.earlier_epochs_to_search(newest.epoch)) {
     std::optional<State> state;
     survivors.any(
         [&](const Survivor& each) { return (state = each.store->load<State>(Table::kState, epoch)).has_value(); });
-    if (state) note_signers(survivors, rules, *state);
+    if (state && state->rules >= kOldestRules) note_signers(survivors, *state);
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include "protocol/common/open_context.h"
 #include "protocol/epoch/held_tickets.h"
-#include "protocol/quarantine/door.h"
 #include "protocol/sync/catch_up.h"
 #include "protocol/sync/checkpoint.h"
 #include "protocol/sync/sync_server.h"
@@ -32,17 +31,15 @@ class Node final : public Protocol {
  public:
   Node(const std::shared_ptr<const Network>& network, NodeSettings settings, std::shared_ptr<const Directory> directory,
        const Archive& archive, const Digest& entropy, std::function<Digest()> fresh_entropy)
-      : local_{std::move(settings),      archive,
-               std::move(directory),     load_head(*network, archive),
-               std::move(fresh_entropy), archive.load<HeldTickets>(Table::kTickets)},
+      : local_{std::move(settings), archive, std::move(directory), load_head(*network, archive),
+               std::move(fresh_entropy)},
         context_(load_context(network, archive, local_.head.epoch)),
         outbox_(Timeouts(network->genesis.epoch_length), entropy),
         peers_(outbox_, local_.settings, context_),
         retention_(local_, outbox_, peers_, {0, network->id}),
         inheritance_(local_, outbox_, peers_),
         sync_server_(local_, outbox_, peers_, retention_.holdings(), inheritance_),
-        catch_up_(local_, outbox_, peers_, retention_),
-        old_guard_(local_, outbox_, peers_) {
+        catch_up_(local_, outbox_, peers_, retention_) {
     peers_.set_directory(local_.directory);
   }
 
@@ -75,8 +72,9 @@ class Node final : public Protocol {
   void handle(const Received& received);
   void handle(const Submitted& submitted);
 
+  void take_up_tickets();
   void start();
-  void enter(std::shared_ptr<const Context> context, bool has_skipped = false);
+  void enter(std::shared_ptr<const Context> context);
   void advance();
   void repair();
 
@@ -88,7 +86,6 @@ class Node final : public Protocol {
   Inheritance inheritance_;
   SyncServer sync_server_;
   CatchUp catch_up_;
-  OldGuard old_guard_;
   std::optional<OpenEpoch> open_;
   std::optional<SteadyTime> closed_at_;  // Of the open epoch, by this node.
   SteadyTime asked_at_;                  // When it last began to ask its neighbours what they hold.
@@ -113,7 +110,6 @@ void Node::handle(const Received& received) {
     sync_server_.on_message(link, message, *open_);
     open_->on_message(link, message);
     catch_up_.on_message(link, message);
-    old_guard_.on_message(link, message);
     retention_.on_message(link, message);
   });
 }
@@ -137,30 +133,49 @@ void Node::handle(const Submitted& submitted) {
   outbox_.effects.admission = std::move(admission);
 }
 
+void Node::take_up_tickets() {
+  Head& head = local_.head;
+  if (context_->is_retired()) {
+    // Another store may have drawn the blank tickets in the epochs that this one will skip. Nothing is written before
+    // that skip, so that release 0.4.0 can still take the store.
+    head.hosted.emplace();
+    return head.quarantine.reset();
+  }
+  if (head.quarantine) return erase_tickets(local_, outbox_);
+  const bool is_first_start = !local_.archive.get({Table::kTickets});
+  if (is_first_start) {
+    // Only a founder can have a seat before a block could give its key a ticket.
+    std::set<PublicKey> keys;
+    for (const HostedRelay& relay : local_.settings.relays) {
+      const PublicKey& key = relay.key.public_key();
+      if (head.hosted ? local_.may_vote_for(key) : context_->relay_with(key).has_value()) keys.insert(key);
+    }
+    head.hosted.emplace(keys.begin(), keys.end());
+  }
+  if (!head.hosted) throw Error("the store is damaged: it holds tickets, and its head names no keys");
+  local_.tickets = load_tickets(local_.archive, head);
+  if (is_first_start) store_tickets(local_, outbox_);
+}
+
 void Node::start() {
   local_.last_attended = last_attended_epoch(local_.archive, local_.head);
-  old_guard_.on_start(*context_);
-  if (local_.tickets && local_.head.quarantine) erase_tickets(local_, outbox_);
-  if (!local_.head.hosted) {
-    throw Error("the store is damaged: it holds tickets, and its head names no keys");
-  }
+  take_up_tickets();
   for (const HostedRelay& relay : local_.settings.relays) {
     if (!local_.may_vote_for(relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
   }
   enter(context_);
 }
 
-void Node::enter(std::shared_ptr<const Context> context, bool has_skipped) {
+void Node::enter(std::shared_ptr<const Context> context) {
   open_.reset();
   local_.key_watch.on_new_epoch(context_->epoch(), *context, Roles(*context, local_.settings));
   context_ = std::move(context);
   hold_to_checkpoint(local_, *context_, outbox_);
-  old_guard_.on_new_epoch(*context_, has_skipped);
-  if (local_.tickets) keep_named_tickets(local_, outbox_, context_->state);
+  keep_named_tickets(local_, outbox_, context_->state);
   peers_.enter(context_);
   retention_.enter(*context_, inheritance_.epochs(), context_->epoch());
   inheritance_.enter(*context_);
-  open_.emplace(local_, outbox_, peers_, context_, old_epoch_parts());
+  open_.emplace(local_, outbox_, peers_, context_);
   catch_up_.on_new_epoch();
   closed_at_.reset();
   asked_at_ = outbox_.now.steady;
@@ -173,26 +188,27 @@ void Node::enter(std::shared_ptr<const Context> context, bool has_skipped) {
                     "It cannot vote or judge from then on: upgrade it.",
                     (state.upgrade ? state.upgrade->starts : state.epoch).value, needed.value));
   }
+  if (context_->is_retired()) {
+    outbox_.notice(fmt::format("the network began on version {} of the rules. This node waits to skip to version {}",
+                               state.rules.value, kOldestRules.value));
+  }
 }
 
 // An epoch is entered in a step of its own, because it reads what the last one wrote.
 void Node::advance() {
   catch_up_.confirm(*open_);
   if (open_->successor() && outbox_.effects.writes.empty()) enter(open_->successor());
-  old_guard_.advance(*open_, retention_.keepers());
   if (auto destination = catch_up_.skip_if_far_behind(*open_)) {
-    old_guard_.on_skip(*context_, *destination);
-    if (local_.tickets) suspend_outdated_tickets(local_, outbox_, *context_, destination->state);
-    enter(std::move(destination), true);
+    suspend_outdated_tickets(local_, outbox_, *context_, destination->state);
+    if (context_->is_retired()) store_tickets(local_, outbox_);
+    enter(std::move(destination));
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
   if (!catch_up_.is_downloading_state()) open_->advance();
   repair();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.
-  const auto lacks_ticket = [this](const auto& seat) {
-    return context_->has_tickets() && !local_.may_vote_for(seat.second->public_key());
-  };
+  const auto lacks_ticket = [this](const auto& seat) { return !local_.may_vote_for(seat.second->public_key()); };
   own.catching_up = outbox_.now.wall >= context_->state.closes_at &&
                     (!local_.caught_up_at || std::ranges::any_of(peers_.overlay().roles().seats, lacks_ticket));
   peers_.advance(own);
@@ -266,12 +282,12 @@ std::vector<Write> prepare_store(const Network& network, const Archive& archive,
     }
     std::ranges::sort(*head.hosted);
   }
-  if ((origin == Origin::kDoubted || origin == Origin::kVouched) && archive.get({Table::kTickets})) {
+  const bool holds_blanks =
+      archive.get({Table::kHead}) && head.hosted && !head.quarantine && network.genesis.first_rules() >= kOldestRules;
+  if ((origin == Origin::kDoubted || origin == Origin::kVouched) && (holds_blanks || archive.get({Table::kTickets}))) {
     writes.push_back(set_tickets_suspended(archive, head, origin == Origin::kDoubted));
-  } else if (origin != Origin::kNew && origin != Origin::kMoved) {
-    if (origin == Origin::kVouched) revive_suspended_keys(archive, head);
-    writes.push_back(origin == Origin::kDoubted ? suspend_free_keys(archive, head) : Write{kSuspendedKeys});
-    if (origin != Origin::kVouched) head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
+  } else if (origin == Origin::kDoubted || origin == Origin::kRecovered) {
+    head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
   }
   writes.push_back(write_of(Table::kHead, {}, head));
   return writes;

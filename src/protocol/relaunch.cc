@@ -4,7 +4,6 @@
 #include "protocol/common/items.h"
 #include "protocol/epoch/journal.h"
 #include "protocol/moved_keys.h"
-#include "protocol/quarantine/door.h"
 #include "roster/listed_part.h"
 
 namespace driftway {
@@ -85,11 +84,14 @@ std::vector<Entry> entries_of(const Roster& roster) {
 
 Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const OldFolder> folders,
                 const SalvageOptions& options) {
-  auto survivors = Survivors::of<Head>(folders, options, has_lost_votes);
+  Survivors survivors(folders, options);
   const Context context(network, newest_state(*network, survivors));
   const State& state = context.state;
+  if (context.is_retired()) {
+    throw Error("the log stopped on version {} of the rules: relaunch it with release 0.4.0", state.rules.value);
+  }
   const auto [kept, is_decided] = last_block_of(context, survivors);
-  note_keys_that_moved(survivors, network->rules, state);
+  note_keys_that_moved(survivors, state);
   survivors.check_none_is_past(state.epoch, network->genesis.term_epochs);
   const Genesis& genesis = network->genesis;
   std::vector<Entry> relays = entries_of(state.roster);

@@ -30,4 +30,20 @@ void check_resumption(const Network& network, const Archive& archive) {
   require(!archive.get({Table::kJournal, open, read_journal(archive, open).records + 1}), "its journal has a gap");
 }
 
+void refuse_retired_store(const Archive& archive) {
+  const std::optional<Head> head = archive.load<Head>(Table::kHead);
+  const std::optional<Bytes> state = head ? archive.get({Table::kState, head->epoch}) : std::nullopt;
+  if (!state || State::rules_of(*state) >= kOldestRules) return;
+  if (head->epoch == Epoch{0} && !archive.get({Table::kJournal}) && !archive.get({Table::kDecision})) return;
+  throw Error("the store is in epoch {}, on version {} of the rules, and {}", head->epoch.value,
+              State::rules_of(*state).value, kHowToReachOldestRules);
+}
+
+void refuse_retired_genesis(const Genesis& genesis, WallTime now) {
+  const WallTime notice_ends = genesis.first_close + genesis.upgrade_notice_epochs * genesis.epoch_length;
+  if (genesis.first_rules() >= kOldestRules || now >= notice_ends) return;
+  throw Error("the network is still on version {} of the rules, and {}", genesis.first_rules().value,
+              kHowToReachOldestRules);
+}
+
 }  // namespace driftway

@@ -6,20 +6,20 @@
 
 namespace driftway {
 
-Survivors::Survivors(std::vector<Survivor> all, SalvageOptions options)
-    : all_(std::move(all)), options_(std::move(options)) {
-  std::map<const Archive*, QuarantinedKeys> recorded;
+Survivors::Survivors(std::span<const OldFolder> folders, SalvageOptions options) : options_(std::move(options)) {
+  for (const OldFolder& folder : folders) {
+    const auto head = folder.store->load_required<Head>(Table::kHead, {}, "head");
+    Survivor& survivor = all_.emplace_back(Survivor{folder, head.epoch});
+    std::set<PublicKey>& keys = head.quarantine ? survivor.keys_in_quarantine : survivor.keys;
+    if (head.hosted) keys.insert(head.hosted->begin(), head.hosted->end());
+  }
   std::map<const Archive*, std::optional<WallTime>> last_sealed_at;
   each([&](const Survivor& survivor) {
     if (survivor.epoch != Epoch{0}) {
       last_sealed_at[survivor.store] = survivor.store->load<WallTime>(Table::kSealedAt, survivor.epoch - 1);
     }
-    recorded[survivor.store] = survivor.store->load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
   });
   for (Survivor& survivor : all_) {
-    for (const PublicKey& key : recorded[survivor.store].keys) {  // A revival frees keys only in the head.
-      if (!survivor.keys.contains(key)) survivor.keys_in_quarantine.insert(key);
-    }
     if (survivor.keys_in_quarantine.empty()) continue;
     options_.tell(fmt::format("{} does not speak for the {} of its keys that are in quarantine", survivor.name,
                               survivor.keys_in_quarantine.size()));

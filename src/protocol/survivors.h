@@ -17,7 +17,7 @@ struct OldFolder {  // Of a stopped node.
   std::string name;
   const Archive* store = nullptr;
   bool has_lost_commits = false;
-  std::optional<std::set<PublicKey>> owners;  // The keys that have signed it. Empty for a format without that.
+  std::optional<std::set<PublicKey>> owners;  // The keys that have signed it, if that is known.
 };
 
 // What others than the folders show.
@@ -51,18 +51,7 @@ struct Survivor : OldFolder {
 
 class Survivors {
  public:
-  template <typename Head>
-  static Survivors of(std::span<const OldFolder> folders, const SalvageOptions& options,
-                      bool (*has_lost_votes)(const Head&)) {
-    std::vector<Survivor> all;
-    for (const OldFolder& folder : folders) {
-      const auto head = folder.store->load_required<Head>(Table::kHead, {}, "head");
-      Survivor& survivor = all.emplace_back(Survivor{folder, head.epoch});
-      std::set<PublicKey>& keys = has_lost_votes(head) ? survivor.keys_in_quarantine : survivor.keys;
-      if (head.hosted) keys.insert(head.hosted->begin(), head.hosted->end());
-    }
-    return {std::move(all), options};
-  }
+  Survivors(std::span<const OldFolder> folders, SalvageOptions options);
 
   const std::vector<Survivor>& all() const { return all_; }
   std::vector<Epoch> epochs_to_try() const;  // Newest first: those whose state a folder should hold, and 0.
@@ -91,7 +80,6 @@ class Survivors {
   bool settle(Epoch first_in_doubt) const;
 
  private:
-  Survivors(std::vector<Survivor> all, SalvageOptions options);
   void silence(Survivor& survivor, std::string_view cause) const;
   void take(Survivor& survivor, const PublicKey& key, std::string_view cause) const;
 

@@ -24,14 +24,6 @@ constexpr const char* kFence =
     "CREATE TRIGGER IF NOT EXISTS fence BEFORE INSERT ON entries"
     " BEGIN SELECT RAISE(ABORT, 'a later release has written this store'); END";
 
-// That release votes only under version 1 of the rules.
-bool may_have_uncounted_votes(Connection& connection) {
-  if (sqlite::Query(connection, "SELECT 1 FROM sqlite_schema WHERE name = 'fence'").next_row()) return false;
-  const std::optional<Epoch> open = epoch_of_newest_state(connection);
-  const std::optional<Bytes> state = open ? value_of(connection, {Table::kState, *open}) : std::nullopt;
-  return !state || decode<State>(*state).rules == RuleVersion{1};
-}
-
 std::uint64_t number_at(Connection& connection, const Key& key) {
   const std::optional<Bytes> number = value_of(connection, key);
   return number ? decode<std::uint64_t>(*number) : 0;
@@ -71,14 +63,14 @@ void check_nothing_is_lost(Connection& connection, const fs::path& folder) {
 
 FolderStamp read_stamp(Connection& connection, const fs::path& folder, std::uint32_t commits) {
   FolderStamp stamp(folder / kStampFolder, {number_at(connection, kStoreId), folder / kFile});
-  if (!may_have_uncounted_votes(connection)) stamp.find(commits);
+  stamp.find(commits);
   return stamp;
 }
 
 }  // namespace store
 
-void check_commits(const fs::path& folder, std::uint8_t format) {
-  store::check_nothing_is_lost(*store::connect(folder, SQLITE_OPEN_READONLY, format), folder);
+void check_commits(const fs::path& folder) {
+  store::check_nothing_is_lost(*store::connect(folder, SQLITE_OPEN_READONLY), folder);
 }
 
 void check_store(const fs::path& folder, LostWrites lost_writes) {

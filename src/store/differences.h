@@ -2,7 +2,7 @@
 //
 // Epochs are cut into runs. The last state that the store holds of a run is whole, and each other rests on the next.
 // Verdicts differ alike however far apart they are, so once a run has ended they all rest on its last.
-// Readers see no change. Release 0.3.0 must still be able to read the epochs of its own rules, so those stay whole.
+// Readers see no change. Epochs of versions 1 and 2 stay whole, as their releases stored them.
 #pragma once
 
 #include <set>

@@ -106,8 +106,7 @@ std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint
   if (const std::string found = connection->ask("PRAGMA user_version"); found != std::to_string(format)) {
     if (found == std::to_string(format1::kFormat)) {
       throw Error(
-          "{} holds a store of format 1, which only `recompute`, `export`, `relaunch` and `inherit` read, with its own "
-          "genesis. "
+          "{} holds a store of format 1, which only `recompute` and `export` read, with its own genesis. "
           "For a node of the relaunched network, move the folder aside and start once with --new, or with --recover "
           "if its keys have already run there",
           folder.string());

@@ -53,7 +53,7 @@ class SqliteArchive : public Archive {
 
 class StoppedArchive final : public SqliteArchive {
  public:
-  StoppedArchive(const fs::path& folder, std::uint8_t format) : SqliteArchive(folder, format), held_(folder) {
+  explicit StoppedArchive(const fs::path& folder) : SqliteArchive(folder, kFormatVersion), held_(folder) {
     held_.lock();
   }
 
@@ -67,8 +67,8 @@ std::unique_ptr<Archive> open_archive(const fs::path& folder, std::uint8_t forma
   return std::make_unique<SqliteArchive>(folder, format);
 }
 
-std::unique_ptr<Archive> open_stopped_archive(const fs::path& folder, std::uint8_t format) {
-  return std::make_unique<StoppedArchive>(folder, format);
+std::unique_ptr<Archive> open_stopped_archive(const fs::path& folder) {
+  return std::make_unique<StoppedArchive>(folder);
 }
 
 }  // namespace driftway

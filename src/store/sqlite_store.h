@@ -53,10 +53,10 @@ std::unique_ptr<Store> open_store(const std::filesystem::path& folder, LostWrite
 std::unique_ptr<Archive> open_archive(const std::filesystem::path& folder, std::uint8_t format = kFormatVersion);
 
 // Likewise, but throws Error if a node has the folder, and keeps nodes out of it.
-std::unique_ptr<Archive> open_stopped_archive(const std::filesystem::path& folder, std::uint8_t format);
+std::unique_ptr<Archive> open_stopped_archive(const std::filesystem::path& folder);
 
 // Throws Damaged if the store has lost commits that it had synced, or cannot find what they hold, as open_store does.
-void check_commits(const std::filesystem::path& folder, std::uint8_t format = kFormatVersion);
+void check_commits(const std::filesystem::path& folder);
 
 // Also reads every value, and throws Damaged if one is.
 void check_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse);

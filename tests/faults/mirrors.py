@@ -1,4 +1,4 @@
-"""Clients, and mirrors of any kind, over the log and the client's files that the release with rule version 1 left."""
+"""Clients, and mirrors of any kind, over the log and the client's files that the release with rule version 4 left."""
 
 import contextlib
 import http.server
@@ -34,7 +34,7 @@ class MirrorsTest(NetworkTest):
         super().setUp()
         # libfaketime names its shared memory by process id, and other tests have the same ids.
         run("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")
-        run("tar", "-C", self.folder, "--no-same-owner", "-xf", ROOT / "tests/released/rule1.tar.xz")
+        run("tar", "-C", self.folder, "--no-same-owner", "-xf", ROOT / "tests/released/rule4.tar.xz")
         settings = self.folder / "node-0/node.toml"
         settings.write_text(re.sub(r'"/tmp/[^"]*/node-\d/', '"', settings.read_text()))
         self.genesis = self.folder / "node-0/genesis"

@@ -1,4 +1,4 @@
-"""What the releases of versions 1 to 3 stored opens whole. tests/released/make_fixtures.py says how it was made."""
+"""What the releases of versions 1 to 4 stored opens whole. The scripts in tests/released say how it was made."""
 
 import contextlib
 import csv
@@ -8,12 +8,16 @@ import re
 import shutil
 import struct
 import subprocess
+import tempfile
 import time
 import unittest
 import urllib.request
+from pathlib import Path
 
 from known_bugs import promise
 from network import PROGRAM, PROGRAMS, ROOT, TRUST_FOUNDERS, NetworkTest, attempt, need, run, until
+
+UPGRADE_STEP = "Run release 0.4.0 until `status` shows version 4"
 
 
 class Released(NetworkTest):
@@ -31,7 +35,7 @@ class Released(NetworkTest):
             "http://" + re.search(r'local_http = \["(.*)"', (home / "node.toml").read_text())[1] for home in self.homes
         ]
         ended = json.loads((self.folder / "ended.txt").read_text())
-        self.last = ended["epoch"]
+        self.last, self.first_of_version_4 = ended["epoch"], ended.get("first_of_version_4")
         # The programs' clocks go on from the moment at which the network was stopped.
         shift = self.folder / "clock"
         shift.write_bytes(struct.pack("q", round((ended["time"] - time.time()) * 1e9)))
@@ -57,15 +61,15 @@ class Released(NetworkTest):
         self.assertEqual(run(PROGRAM, "recompute", *exported), summaries[self.last - 3])
         return verdict
 
-    def start(self, home, *flags):
-        node = subprocess.Popen([PROGRAM, "node", "--config", home / "node.toml", *flags], env=self.back_then)
+    def start(self, home, *flags, program=PROGRAM):
+        node = subprocess.Popen([program, "node", "--config", home / "node.toml", *flags], env=self.back_then)
         self.addCleanup(node.wait)
         self.addCleanup(node.kill)
 
-    def await_verdict(self, epoch):
+    def await_verdict(self, epoch, since=None):
         latest = [f"{each}/v1/epochs/latest" for each in self.urls]
         promise(until(lambda: all(self.get(each).get("epoch", 0) >= epoch for each in latest), 240), "no new verdict")
-        for each in (self.last, epoch):
+        for each in (since or self.last, epoch):
             self.assertEqual(len({self.get(f"{url}/v1/epochs/{each}")["verdict"] for url in self.urls}), 1)
         self.recompute(self.homes[0], "--epoch", epoch, "--format", "summary")
 
@@ -96,6 +100,31 @@ class Released(NetworkTest):
             for field in ("claimed_country", "claimed_lat", "claimed_lon", "status", "reason", "basis"):
                 self.assertEqual(remembered[field], sealed[field])
 
+    def check_node_names_the_upgrade_step(self):
+        """SQLite's index of its write-ahead log is no part of the store, and any reader rebuilds it."""
+        home = self.homes[0]
+
+        def files():
+            found = (path for path in home.rglob("*") if path.is_file() and not path.name.endswith("-shm"))
+            return {path: path.read_bytes() for path in found}
+
+        before = files()
+        for command in (["node"], ["node", "--moved"], ["node", "--never-restored", "--prepare-only"], ["doctor"]):
+            done = attempt(PROGRAM, *command, "--config", home / "node.toml", env=self.back_then)
+            self.assertEqual(done.returncode, 1)
+            self.assertIn(UPGRADE_STEP, " ".join((done.stdout + done.stderr).split()))
+        promise(files() == before, "the refused node changed its folder")
+
+    def newcomer(self, *settings):
+        """A follower, which has the genesis and nothing else."""
+        home = Path(tempfile.mkdtemp(dir=self.folder))
+        port = 7900 + len(self.urls)
+        lines = [f'genesis = "{self.genesis}"', 'data = "data"', f'local_http = ["127.0.0.1:{port}"]', *settings]
+        (home / "node.toml").write_text("\n".join(lines) + "\n")
+        self.homes.append(home)
+        self.urls.append(f"http://127.0.0.1:{port}")
+        return home
+
     def judge_study(self):
         files = ROOT / "tests/format1/fixtures/study"
         command = [PROGRAM, "judge", "--roster", files / "roster.csv", "--any-pairs", "--rtts", files / "rtts.csv"]
@@ -108,7 +137,7 @@ class Released(NetworkTest):
 
 class ToolFilesTest(NetworkTest):
     def test_what_each_releases_init_fit_and_genesis_wrote_means_the_same(self):
-        for release in ("rule1", "rule2", "rule3"):
+        for release in ("rule1", "rule2", "rule3", "rule4"):
             home = shutil.copytree(ROOT / "tests/released" / release, self.folder / release)
             (home / "relay.key").chmod(0o600)
             settings = ["--config", home / "node.toml"]
@@ -121,23 +150,88 @@ class ToolFilesTest(NetworkTest):
             run(PROGRAM, "genesis", *inputs, *named, "--out", home / "new.bin")
 
 
+class Rule4Test(Released):
+    fixture = "rule4.tar.xz"
+
+    def test_every_epoch_of_version_4_recomputes_to_what_the_release_gave(self):
+        self.assertIn("contested", self.check_every_epoch())
+
+    def test_a_network_of_version_4_goes_on_with_its_clients(self):
+        for home in self.homes:
+            self.start(home, "--moved")  # Unpacking gave each folder new inodes.
+        self.await_verdict(self.last + 2)
+        self.check_clients_reach(self.last + 2, "--all")  # Here all its relays are in one room, so few claims hold.
+
+    def test_the_history_of_version_4_has_every_epoch(self):
+        self.check_history()
+
+    def test_a_study_of_version_4_keeps_its_standing(self):
+        self.check_standing_is_kept(self.judge_study())
+
+    def test_version_4_needs_no_second_program(self):
+        alone = shutil.copy(PROGRAM, self.folder)
+        run(alone, "recompute", "--genesis", self.genesis, "--data", self.homes[0] / "data", "--format", "summary")
+        old = ROOT / "tests/released/rule3/genesis.bin"
+        refused = attempt(alone, "recompute", "--genesis", old, "--data", self.homes[0] / "data")
+        self.assertEqual(refused.returncode, 1)
+        self.assertIn(f"only {self.folder}/driftway-audit-past has", refused.stderr)
+
+
+class UpgradedTest(Released):
+    """Its genesis is of version 1, and release 0.4.0 has taken it to version 4."""
+
+    fixture = "upgraded.tar.xz"
+
+    def test_the_epochs_of_every_version_recompute_to_what_the_release_gave(self):
+        self.check_every_epoch()
+
+    def test_an_upgraded_network_goes_on_with_its_clients_and_takes_in_new_nodes(self):
+        emptied = self.homes[3]
+        for home in self.homes[:3]:
+            self.start(home, "--moved")
+        archive = self.newcomer("archive = true")
+        self.start(archive, "--new")
+        self.start(self.newcomer(), "--new")
+        shutil.rmtree(emptied / "data")
+        self.start(emptied, "--recover")
+        self.await_verdict(self.last + 2, since=self.last + 2)
+        self.check_clients_reach(self.last + 2, "--all")
+        promise(until(lambda: self.get(f"{self.urls[3]}/v1/status").get("voting")), "the emptied node got no vote")
+
+        log = ["--genesis", self.genesis, "--data", archive / "data", "--format", "summary"]
+        promise(until(lambda: attempt(PROGRAM, "recompute", *log, "--epoch", 0).returncode == 0), "no old epochs")
+        replayed = attempt(PROGRAM, "recompute", *log, "--epoch", self.last)
+        self.assertTrue((self.folder / "summaries.txt").read_text().endswith(replayed.stdout or "no summary"))
+        self.assertEqual(replayed.stderr.count("checked epoch"), self.last + 1)
+
+    def test_old_epochs_are_served_as_stored_and_explained_as_the_release_did(self):
+        url = self.urls[0]
+        self.start(self.homes[0], "--moved")
+        need(lambda: self.get(f"{url}/v1/status"), "an answer")
+        for epoch, expected in json.loads((self.folder / "explained.txt").read_text()).items():
+            explained = json.loads(run(PROGRAM, "explain", "relay-00000", "--node", url, "--epoch", epoch, "--json"))
+            for field in ("finding", "witnesses", "rivals"):
+                self.assertEqual(explained[field], expected[field], f"{field} of epoch {epoch}")
+            self.assertIn("Witnesses", run(PROGRAM, "explain", "relay-00000", "--node", url, "--epoch", epoch))
+            is_old = int(epoch) < self.first_of_version_4
+            self.assertEqual(self.get(f"{url}/v1/epochs/{epoch}/explanation?relay=relay-00000") == {}, is_old)
+            with urllib.request.urlopen(f"{url}/v1/epochs/{epoch}/verdict.csv", timeout=30) as served:
+                recomputed = ["--genesis", self.genesis, "--node", url, "--epoch", epoch, "--format", "csv"]
+                self.assertEqual(served.read().decode(), run(PROGRAM, "recompute", *recomputed))
+            self.assertIn("relay-00000,", run(PROGRAM, "history", "round-trips", "--node", url, "--epoch", epoch))
+
+    def test_the_history_of_an_upgraded_network_has_every_epoch(self):
+        self.check_history()
+
+
 class Rule3Test(Released):
     fixture = "rule3.tar.xz"
 
     def test_every_epoch_of_version_3_recomputes_to_what_the_release_gave(self):
         self.assertIn("contested", self.check_every_epoch())
 
-    def test_a_network_of_version_3_moves_to_version_4_with_its_clients(self):
-        for home in self.homes:
-            self.start(home, "--moved")  # Unpacking gave each folder new inodes.
-        url = self.urls[0]
-        starts = need(lambda: self.get(f"{url}/v1/status").get("upgrade"), "the notice", 240)["starts"]
-        self.await_verdict(starts)
-        self.assertEqual(self.get(f"{url}/v1/status")["rules"], 4)
-        self.check_clients_reach(starts, "--all")  # Here all its relays are in one room, so few claims hold.
-
-    def test_the_history_of_version_3_has_every_epoch(self):
-        self.check_history()
+    def test_a_node_of_version_3_names_the_upgrade_step(self):
+        self.check_node_names_the_upgrade_step()
 
     def test_a_study_of_version_3_keeps_its_standing(self):
         self.check_standing_is_kept(self.judge_study())
@@ -149,18 +243,8 @@ class Rule2Test(Released):
     def test_every_epoch_of_version_2_recomputes_to_what_the_release_gave(self):
         self.assertIn("verified", self.check_every_epoch())
 
-    def test_a_network_of_version_2_goes_on_with_its_clients(self):
-        self.start(self.homes[0], "--moved")  # Unpacking gave each folder new inodes.
-        status = need(lambda: self.get(f"{self.urls[0]}/v1/status"), "an answer")
-        need(lambda: status["seats"], "a seat")
-        self.assertNotIn("lost votes", status["abstains_because"], "one key's quarantine has spread to the others")
-        for home in self.homes[1:]:
-            self.start(home, "--moved")
-        self.await_verdict(self.last + 2)
-        self.check_clients_reach(self.last + 2)
-
-    def test_a_store_of_version_2_gets_a_history_of_every_epoch_that_it_holds(self):
-        self.check_history()
+    def test_a_node_of_version_2_names_the_upgrade_step(self):
+        self.check_node_names_the_upgrade_step()
 
     def test_a_study_of_version_2_keeps_its_standing(self):
         self.check_standing_is_kept(self.judge_study())
@@ -172,37 +256,30 @@ class Rule1Test(Released):
     def test_every_epoch_recomputes_to_what_the_release_gave(self):
         self.assertIn("contested", self.check_every_epoch())
 
-    def test_the_network_goes_on_and_moves_to_version_2_with_its_clients(self):
+    def test_a_node_of_version_1_names_the_upgrade_step(self):
+        self.check_node_names_the_upgrade_step()
+
+    def test_no_store_is_made_for_a_network_that_is_too_young_to_have_upgraded(self):
+        home = self.newcomer()
+        launch = self.back_then | {"CLOCK_SHIFT_FILE": str(self.folder / "launch")}
+        (shift,) = struct.unpack("q", (self.folder / "clock").read_bytes())
+        (self.folder / "launch").write_bytes(struct.pack("q", shift - 3600 * 10**9))
+        self.assertIn(
+            UPGRADE_STEP, attempt(PROGRAM, "node", "--config", home / "node.toml", "--new", env=launch).stderr
+        )
+        self.assertFalse((home / "data/log.sqlite").exists())
+
+    @unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs a build of the last release")
+    def test_the_last_release_goes_on_from_the_folders_that_this_build_refused(self):
+        released = Path(os.environ["RELEASED_PROGRAMS"]).resolve() / "driftway-audit"
+        self.check_node_names_the_upgrade_step()
         for home in self.homes:
-            self.start(home, "--moved")  # That release left no stamp.
-        url = self.urls[0]
-        starts = need(lambda: self.get(f"{url}/v1/status").get("upgrade"), "the notice", 240)["starts"]
-        self.await_verdict(starts)
-        self.assertEqual(self.get(f"{url}/v1/status")["rules"], 2)
-        explained = self.get(f"{url}/v1/epochs/{self.last}/explanation?relay=relay-00000")
-        self.assertEqual(explained["finding"]["reason"], "supported")
-        self.check_clients_reach(starts)
-
-    def test_a_store_without_a_stamp_starts_and_does_not_vote_unasked(self):
-        home = self.homes[0]
-        doctor = attempt(PROGRAM, "doctor", "--config", home / "node.toml", env=self.back_then)
-        promise("restored backup" in doctor.stdout, "doctor does not say that it may be a backup")
-        self.start(home)
-        status = need(lambda: self.get(f"{self.urls[0]}/v1/status"), "an answer")
-        promise("lost votes" in status["abstains_because"], "it is taken for the node's own")
-
-    def test_doctor_names_an_island_that_version_1_lacks(self):
-        settings = self.homes[0] / "node.toml"
-        text = settings.read_text()
-        for key, value in {"country": '"US"', "lat": 24.6, "lon": -82.9}.items():
-            text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text, count=1)
-        settings.write_text(text)
-        doctor = [PROGRAM, "doctor", "--config", settings]
-        self.assertRegex(attempt(*doctor, env=self.back_then).stdout, r"(?m)^FAIL .*on an island")
-        # A day later the network may be on version 2.
-        shift = self.folder / "clock"
-        shift.write_bytes(struct.pack("q", struct.unpack("q", shift.read_bytes())[0] + 86_400 * 10**9))
-        self.assertRegex(attempt(*doctor, env=self.back_then).stdout, r"(?m)^warn .*on an island")
+            self.start(home, "--moved", program=released)
+        home = self.newcomer()
+        stopped = attempt(PROGRAM, "node", "--config", home / "node.toml", "--new", env=self.back_then)
+        promise(stopped.returncode == 1 and UPGRADE_STEP in stopped.stderr, "a new node did not stop")
+        self.start(home, program=released)
+        self.await_verdict(self.last + 2, since=self.last + 2)
 
     def test_a_study_keeps_its_standing_and_is_told_of_the_new_rule(self):
         first, second = self.judge_study(), self.judge_study()

@@ -59,27 +59,20 @@ class TwoReleasesTest(NetworkTest):
         promise(until(lambda: all(node.status().get("voting") for node in late[:2])), "a joiner got no vote")
         self.check_one_log(self.machines)
 
-    def test_the_release_seals_the_switch_to_new_rules_and_goes_on_once_it_is_upgraded(self):
-        *upgraded, straggler = self.found([PROGRAM] * 5 + [RELEASED], "--upgrade-notice-epochs", 2)
+    def test_a_network_upgrades_node_by_node_and_a_node_can_go_back(self):
+        nodes = self.found([RELEASED] * 4)
         old_client = [RELEASED, "fetch", "--checkpoint", self.genesis, "--state", self.folder / "client", "--all"]
-        with upgraded[0].inside():
-            run(*old_client, "--from", upgraded[0].url)
-        starts = need(lambda: upgraded[0].status()["upgrade"], "the notice")["starts"]
-        promise(until(lambda: upgraded[0].status()["rules"] == 4, 60), "the rules did not switch")
-        promise(until(lambda: "upgrade" in straggler.status()["abstains_because"]), "the release did not halt")
-        promise(all_reach(upgraded, upgraded[0].epoch() + 3), "the log stalled")
-        rows = upgraded[0].get("/v1/epochs/held/verdict.json")["relays"]
-        promise(
-            sum(row["since"] is not None and row["since"] < starts for row in rows) >= 5, "the switch cost an epoch"
-        )
-        straggler.stop()
-        straggler.program = PROGRAM
-        straggler.start()
-        need(lambda: straggler.epoch() == upgraded[0].epoch() and straggler.status().get("voting"), "its vote")
-        self.check_one_log(self.machines)
-        with upgraded[0].inside():
-            promise(run(*old_client, "--from", upgraded[0].url).count("r0,") == 6, "the release's client failed")
-        run(PROGRAM, "recompute", "--genesis", self.genesis, "--data", straggler.data, "--format", "summary")
+        for node, build in [*((node, PROGRAM) for node in nodes), (nodes[0], RELEASED)]:
+            node.stop()
+            node.program = build
+            node.start()
+            promise(until(lambda node=node: node.status().get("voting")), "it lost its vote")
+            promise("abstain" not in node.log.read_text(), "the change of build cost a ticket")
+            promise(all_reach(nodes, node.epoch()), "the log stalled")
+            promise(run(*old_client, "--from", node.url).count("r0,") == 4, "the release's client failed")
+        self.check_one_log(nodes)
+        for build, node in zip(BUILDS, (nodes[1], nodes[0]), strict=True):
+            run(build, "recompute", "--genesis", self.genesis, "--data", node.data, "--format", "summary")
 
     def test_the_clients_of_each_follow_the_nodes_of_both_after_any_gap(self):
         nodes = self.found([RELEASED, PROGRAM, RELEASED, PROGRAM])

@@ -1,9 +1,8 @@
 """The upgrade steps of CHANGELOG.md, followed on the files that release 0.1.0 wrote."""
 
-import contextlib
 import json
+import os
 import shutil
-import sqlite3
 import subprocess
 import tempfile
 import time
@@ -14,8 +13,8 @@ from operators import PATIENCE_S, PROGRAM, PUBLIC_PORT, SEED, attempt, failure, 
 
 FIXTURES = Path(__file__).resolve().parent / "fixtures"
 EPOCHS = 8
-VERDICTS = 8  # The table's number.
 MEMBERS = ("ada", "ben", "cy", "eve")
+RELEASED = Path(os.environ.get("RELEASED_PROGRAMS", "")).resolve() / "driftway-audit"
 
 
 class Format1(unittest.TestCase):
@@ -37,7 +36,9 @@ class Format1(unittest.TestCase):
         successor = self.folder / "successor.bin"
         now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
         options = ("--directory", self.folder / "directory.csv", "--seed", SEED, "--first-close", now)
-        run("relaunch", *self.log, self.folder / "ben/data", *options, "--out", successor)
+        subprocess.run(
+            [RELEASED, "relaunch", *self.log, self.folder / "ben/data", *options, "--out", successor], check=True
+        )
         return successor
 
     def test_every_epoch_comes_back_as_the_release_gave_it(self) -> None:
@@ -65,8 +66,9 @@ class Format1(unittest.TestCase):
 
     def test_a_node_names_the_step_to_take_and_leaves_the_store_alone(self) -> None:
         node = ("node", "--config", self.folder / "ada/node.toml")
-        self.assertIn("driftway-audit relaunch", failure(*node))
-        shutil.copy(self.relaunch(), self.folder / "ada/genesis.bin")
+        for command in (node, ("relaunch", *self.log, "--directory", self.folder / "directory.csv")):
+            self.assertIn("`driftway-audit relaunch` of release 0.4.0", failure(*command))
+        shutil.copy(FIXTURES.parents[1] / "released/rule4/genesis.bin", self.folder / "ada")
         for options in ((), ("--new",), ("--recover",)):
             advice = failure(*node, *options)
             self.assertIn("move the folder aside and start once with --new", advice)
@@ -83,43 +85,12 @@ class Format1(unittest.TestCase):
             message = failure("fetch", option, self.folder / name, "--from", f"http://{address}:{PUBLIC_PORT}")
             self.assertIn("a checkpoint of the new network", message)
 
-    def test_an_epoch_whose_verdict_is_damaged_is_left_for_other_folders_to_supply(self) -> None:
-        shutil.copy(self.relaunch(), self.folder / "ada/genesis.bin")
-        old_data = (self.folder / "ada/data").rename(self.folder / "ada/old-data")
-        with contextlib.closing(sqlite3.connect(old_data / "log.sqlite")) as store, store:
-            damage = store.execute("UPDATE entries SET value = zeroblob(64) WHERE kind = ? AND epoch = 3", [VERDICTS])
-            self.assertEqual(damage.rowcount, 1)
-        settings = ("--config", self.folder / "ada/node.toml")
-        run("node", *settings, "--new", "--prepare-only")
-        done = run("inherit", *settings, "--genesis", self.genesis, "--data", old_data)
-        self.assertIn(f"copied {EPOCHS - 1} epochs".encode(), done)
-
-    def test_a_copy_without_its_verdict_gets_it_from_another_node(self) -> None:
-        successor = self.relaunch()
-        with contextlib.closing(sqlite3.connect(self.folder / "ben/data/log.sqlite")) as store, store:
-            erased = store.execute("DELETE FROM entries WHERE kind = ? AND epoch = ?", [VERDICTS, EPOCHS - 1])
-            self.assertEqual(erased.rowcount, 1)
-        old = {each: (self.folder / each / "data").rename(self.folder / each / "old") for each in ("ada", "ben")}
-        for member in MEMBERS:
-            shutil.copy(successor, self.folder / member / "genesis.bin")
-            settings = ("--config", self.folder / member / "node.toml")
-            run("node", *settings, "--new", "--prepare-only")
-            if member in old:
-                run("inherit", *settings, "--genesis", self.genesis, "--data", old[member])
-            node = subprocess.Popen([PROGRAM, "node", *settings])
-            self.addCleanup(node.wait)
-            self.addCleanup(node.kill)
-        copy = ("--genesis", self.genesis, "--data", self.folder / "ben/data", "--epoch", EPOCHS - 1, "--format", "csv")
-        deadline = time.monotonic() + PATIENCE_S
-        while (done := attempt("recompute", *copy)).returncode != 0 and time.monotonic() < deadline:
-            time.sleep(0.5)
-        self.assertEqual(done.stdout, (FIXTURES / "verdict.csv").read_bytes())
-
     def summaries_in(self, member: str) -> bytes:
         """Of the old epochs that its new store holds."""
         log = ("--genesis", self.genesis, "--data", self.folder / member / "data", "--format", "summary")
         return b"".join(attempt("recompute", *log, "--epoch", epoch).stdout for epoch in range(EPOCHS))
 
+    @unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs a build of the last release")
     def test_the_relaunched_network_seals_with_the_same_keys_and_settings_and_keeps_the_old_epochs(self) -> None:
         successor = self.relaunch()
         old_data = (self.folder / "ada/data").rename(self.folder / "ada/old-data")
@@ -129,8 +100,10 @@ class Format1(unittest.TestCase):
             settings = ("--config", self.folder / member / "node.toml")
             run("node", *settings, "--new", "--prepare-only")
             if member == "ada":
-                run("inherit", *settings, "--genesis", self.genesis, "--data", old_data)
-            node = subprocess.Popen([PROGRAM, "node", *settings])
+                subprocess.run(
+                    [RELEASED, "inherit", *settings, "--genesis", self.genesis, "--data", old_data], check=True
+                )
+            node = subprocess.Popen([RELEASED if member == "eve" else PROGRAM, "node", *settings])
             self.addCleanup(node.wait)
             self.addCleanup(node.kill)
         deadline = time.monotonic() + PATIENCE_S
@@ -140,13 +113,8 @@ class Format1(unittest.TestCase):
         self.assertEqual(tuple(relay["id"] for relay in json.loads(done.stdout)["relays"]), MEMBERS)
         run("recompute", "--genesis", self.genesis, "--data", old_data)
 
-        expected = (FIXTURES / "summaries.txt").read_bytes()
-        for member in MEMBERS:
-            deadline = time.monotonic() + PATIENCE_S
-            while (found := self.summaries_in(member)) != expected and time.monotonic() < deadline:
-                time.sleep(0.5)
-            self.assertEqual(found, expected)
-        copy = ("--genesis", self.genesis, "--data", self.folder / "eve/data", "--epoch", EPOCHS - 1)
+        self.assertEqual(self.summaries_in("ada"), (FIXTURES / "summaries.txt").read_bytes())
+        copy = ("--genesis", self.genesis, "--data", self.folder / "ada/data", "--epoch", EPOCHS - 1)
         self.assertEqual(run("recompute", *copy, "--format", "csv"), (FIXTURES / "verdict.csv").read_bytes())
         run("export", *copy, "--out", self.folder / "exported")
 

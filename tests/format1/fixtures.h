@@ -17,13 +17,10 @@ inline Bytes fixture(const std::filesystem::path& name) {
   return {content.begin(), content.end()};
 }
 
-// A member's store. With `log_bytes`, as a power cut would have left it once that much of its write-ahead log was
-// written.
-inline MemoryArchive store_of(std::string_view member, std::optional<std::size_t> log_bytes = {}) {
+inline MemoryArchive store_of(std::string_view member) {
   constexpr std::uint32_t kEpochs = 32;
   const auto copy = std::filesystem::temp_directory_path() / fmt::format("driftway-format1-{}", getpid());
   std::filesystem::copy(kFixtures / member / "data", copy);
-  if (log_bytes) resize_file(copy / "log.sqlite-wal", *log_bytes);
   const std::unique_ptr<Archive> archive = open_archive(copy, kFormat);
   MemoryArchive store;
   for (std::uint8_t table = 0; Table{table} <= Table::kSealedAt; ++table) {
@@ -33,16 +30,6 @@ inline MemoryArchive store_of(std::string_view member, std::optional<std::size_t
   }
   remove_all(copy);
   return store;
-}
-
-// One for each page of the member's write-ahead log, in order.
-inline std::vector<MemoryArchive> stores_after_power_cuts(const std::string& member) {
-  constexpr std::size_t kLogHeaderBytes = 32;
-  constexpr std::size_t kFrameBytes = 24 + 4096;
-  const std::size_t whole = file_size(kFixtures / member / "data/log.sqlite-wal");
-  std::vector<MemoryArchive> stores;
-  for (std::size_t cut = kLogHeaderBytes; cut <= whole; cut += kFrameBytes) stores.push_back(store_of(member, cut));
-  return stores;
 }
 
 inline Epoch last_sealed(const Archive& store) { return store.load<Head>(Table::kHead).value().epoch - 1; }

@@ -1,4 +1,4 @@
-driftway_library(fuzz driftway_node driftway_study driftway_watch)
+driftway_library(fuzz driftway_past driftway_study driftway_watch)
 target_compile_definitions(driftway_fuzz PRIVATE FIXTURES="${PROJECT_SOURCE_DIR}/tests/format1/fixtures")
 add_subdirectory(seeds)
 

@@ -1,5 +1,6 @@
 #include "tests/fuzz/forger.h"
 
+#include "log/tickets.h"
 #include "protocol/common/outbox.h"
 #include "tests/fuzz/history.h"
 
@@ -40,7 +41,7 @@ void forge_item(const Context& context, Topic topic, Part& part) {
     case Kind::kReport:
       return by(secret_of(roster[part.slot % roster.size()].entry.key), Purpose::kReport);
     case Kind::kNonce:
-      return by(secret_of(signer_of_nonce(context, part.slot % nonce_slots(context))), Purpose::kNonce);
+      return by(secret_of(signer_of_ticket(context, part.slot % nonce_slots(context))), Purpose::kNonce);
     case Kind::kDealing:
       return by(seat, Purpose::kDealing);
     case Kind::kList:

@@ -1,6 +1,5 @@
 // What release 0.1.0 left on a disk.
-#include "frozen/format1/upgrade.h"
-#include "frozen/format1_tools/salvage.h"
+#include "frozen/program/format1_text.h"
 #include "tests/format1/fixtures.h"
 #include "tests/fuzz/mutator.h"
 #include "tests/fuzz/target.h"
@@ -15,25 +14,14 @@ const format1::Network& network() {
   return network;
 }
 
-// Cut off where its journal is longest.
 const MemoryArchive& store() {
-  static const MemoryArchive longest = [] {
-    MemoryArchive best;
-    const auto records = [](const MemoryArchive& store) {
-      return std::ranges::count(store.values, Table::kJournal, [](const auto& value) { return value.first.table; });
-    };
-    for (MemoryArchive& cut : format1::stores_after_power_cuts("ada")) {
-      if (!cut.get({Table::kDecision, format1::last_sealed(cut) + 1}) && records(cut) > records(best)) best = cut;
-    }
-    return best;
-  }();
-  return longest;
+  static const MemoryArchive whole = format1::store_of("ada");
+  return whole;
 }
 
 void run_old_genesis(ByteView input) {
   const format1::Network old(input);
   old.first_committee();
-  relaunched(format1::upgraded(old.genesis), {.roster = format1::upgraded(old.genesis.founders)}, {}, {});
 }
 
 void run_old_export(ByteView input) {
@@ -43,12 +31,10 @@ void run_old_export(ByteView input) {
 }
 
 void run_old_table(ByteView input) {
-  static const MemoryArchive other = format1::store_of("ben", 0);
   MemoryArchive altered = store();
   const auto key = take_head<Key>(input);
   altered.values[key].assign(input.begin(), input.end());
-  format1::salvage(network(), std::array{OldFolder{"altered", &altered}, OldFolder{"other", &other}},
-                   {.accept_loss_from = format1::last_sealed(store()) + 1});
+  format1::check_log(network(), altered, format1::last_sealed(store()));
 }
 
 std::vector<Bytes> old_table_seeds() {

@@ -2,7 +2,6 @@
 // to slip in there. The node must take them, live out the rest of that life, and then be able to restart.
 #include <set>
 
-#include "frozen/format1/structures.h"
 #include "protocol/common/pieces.h"
 #include "protocol/peers/short_lists.h"
 #include "tests/fuzz/forger.h"
@@ -99,10 +98,8 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         sample.emplace_back(moment, Subscribe{outline->header.epoch});
         sample.emplace_back(moment, Holdings{{{0b101}}, {{0b010}}});
         sample.emplace_back(moment, EarlierHoldings{1, {{{0b101}}, {{0b010}}}});
-        sample.emplace_back(moment, Format1Handovers{1, {{encode(format1::Handover{})}}});
         sample.emplace_back(moment, Listening{{Endpoint{}}});
         const Digest block = outline->header.hash();
-        sample.emplace_back(moment, GetParts{outline->header.epoch, block, outline->slots});
         sample.emplace_back(moment, HavePieces{block, pieces_of(*outline)});
         sample.emplace_back(moment, ShortOutline{*outline});
       }

@@ -74,20 +74,6 @@ TEST(CatchingUp, ANodeThatSkipsTheLastCompleteEpochJudgesItBeforeItServesALatest
   EXPECT_EQ(node.disk.get({Table::kVerdict, latest}), scene.node(0).disk.get({Table::kVerdict, latest}));
 }
 
-TEST(CatchingUp, AWrongLatestThatAnOlderReleaseStoredIsMended) {
-  Scene scene(seven_nodes());
-  scene.run_epochs(4);
-  Machine& node = scene.node(0);
-  scene.simulation.run_for(Seconds{5});
-  node.kill();
-  Head head = node.head();
-  const Epoch latest = std::exchange(head.last_complete, Epoch{1}).value();
-  node.disk.commit(std::array{write_of(Table::kHead, {}, head), Write{{Table::kVerdict, latest}}});
-  node.start();
-  ASSERT_TRUE(scene.simulation.run_until([&] { return node.view().caught_up; }, Seconds{60}));
-  EXPECT_EQ(node.view().last_complete, latest);
-}
-
 TEST(CatchingUp, ANodeThatWasBrieflyPausedOverASealIsNotCaughtUpUntilItHasIt) {
   Scene scene(seven_nodes());
   scene.run_epochs(2);

@@ -1,4 +1,4 @@
-// The stories of quarantine_test.cc that still apply under tickets, and that tickets_test.cc does not tell.
+// What becomes of a network whose seats have lost their tickets.
 #include "protocol/epoch/journal.h"
 #include "tests/lab_sim/scene.h"
 #include "tests/support/known_bug.h"
@@ -214,7 +214,7 @@ TEST(LostTickets, AreReplacedDespiteAFullQueueAndAColludingLeader) {
     scene.run_to_close(Seconds{-1});
     ASSERT_FALSE(scene.node(0).view().voting) << "seed " << seed;
     scene.run_epochs(1);
-    EXPECT_FALSE(scene.node(0).has_quarantine()) << "seed " << seed;
+    EXPECT_FALSE(scene.node(0).holds_any_back()) << "seed " << seed;
     scene.run_to_close(Seconds{-1});
     EXPECT_TRUE(scene.node(0).view().voting) << "seed " << seed;
   }
@@ -252,7 +252,7 @@ TEST(LostTickets, AreNotRevivedInADoubtedFolderOnceAnotherDiskHasRun) {
     ASSERT_TRUE(scene.simulation.run_until([&] { return node.is_up() && node.view().caught_up; }, Seconds{30}));
     scene.faults.vouch_for(node);
     scene.simulation.run_for(Seconds{5});
-    EXPECT_TRUE(node.has_quarantine()) << recent_epochs;
+    EXPECT_TRUE(node.holds_any_back()) << recent_epochs;
   }
 }
 

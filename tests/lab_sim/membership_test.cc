@@ -124,16 +124,14 @@ TEST(Membership, MembersThatListARelayAfterItsRequestAdmitItInThatEpoch) {
 
 // The blocks that colluders forge are valid, and have no changes.
 TEST(Membership, ALeaderCannotLeaveOutAJoinThatEveryListNames) {
-  for (const Shape& shape : {five_and_two_colluders(), on_version_2(five_and_two_colluders())}) {
-    Scene scene(shape, {{Trick::kEquivocate}});
+  Scene scene(five_and_two_colluders(), {{Trick::kEquivocate}});
+  scene.run_epochs(1);
+  for (int joins = 0; joins < 3; ++joins) {
+    while (!leads_first_view(scene, 5) && !leads_first_view(scene, 6)) scene.run_epochs(1);
+    const HostedRelay& relay = scene.start_newcomer();
+    scene.list(relay);
     scene.run_epochs(1);
-    for (int joins = 0; joins < 3; ++joins) {
-      while (!leads_first_view(scene, 5) && !leads_first_view(scene, 6)) scene.run_epochs(1);
-      const HostedRelay& relay = scene.start_newcomer();
-      scene.list(relay);
-      scene.run_epochs(1);
-      EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
-    }
+    EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
   }
 }
 
@@ -305,26 +303,6 @@ TEST(Membership, ANewKeyGetsTheStandingOfAnEarlierClaimToo) {
   scene.node(3).restart();
   scene.run_epochs(2);
   EXPECT_TRUE(scene.enrolled(first.id)->standing.witness);
-}
-
-TEST(Membership, AnOldKeyIsNeededWhileItHasTheStandingOfAnEarlierClaim) {
-  Scene scene(on_version_2(seven_nodes()));
-  scene.run_epochs(1);
-  std::vector<HostedRelay>& relays = scene.node(3).installation.settings.relays;
-  const Description first = relays.front().description;
-  const auto reason_to_keep = [&] { return scene.node(3).view().leaving.at(relays.front().key.public_key()); };
-  relays.front().leaving = true;
-  relays.push_back({scene.simulation.population.new_key(first.id), first});
-  relays.back().description.claim = {{{'I', 'S'}}, {641, -219}};
-  scene.list(relays.back());
-  scene.node(3).restart();
-  scene.run_epochs(6);  // Until the old key has no seat.
-  EXPECT_THAT(reason_to_keep(), testing::HasSubstr("earlier claim"));
-  relays.back().description = first;
-  scene.node(3).restart();
-  scene.run_epochs(2);
-  EXPECT_TRUE(scene.enrolled(first.id)->standing.witness);
-  EXPECT_EQ(reason_to_keep(), "");
 }
 
 TEST(Membership, ARelayFollowsTheDirectoryAsThatDropsAndListsItsSecondAddress) {

@@ -14,12 +14,8 @@ void renumber(Scene& scene, Machine& machine, const Addresses& addresses) {
 
 bool is_removable(const Machine& machine, const PublicKey& key) { return machine.view().leaving.at(key).empty(); }
 
-class TakeInUnder : public testing::TestWithParam<Tickets> {};
-
-INSTANTIATE_TEST_SUITE_P(BothGuards, TakeInUnder, testing::Values(Tickets::kNever, Tickets::kFromGenesis));
-
-TEST_P(TakeInUnder, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
-  Scene scene({.followers = 1, .seats = 5, .tickets = GetParam()});
+TEST(TakeIn, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
+  Scene scene({.followers = 1, .seats = 5});
   scene.run_epochs(1);
   scene.faults.kill(scene.node(4), kUntilHealed);
   scene.list(scene.start_newcomer());
@@ -33,8 +29,8 @@ TEST_P(TakeInUnder, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
   EXPECT_TRUE(scene.node(4).view().voting);
 }
 
-TEST_P(TakeInUnder, AStoreThatWasPreparedAndNeverRanAbstainsWithAFoundersKey) {
-  Scene scene({.tickets = GetParam()});
+TEST(TakeIn, AStoreThatWasPreparedAndNeverRanAbstainsWithAFoundersKey) {
+  Scene scene({});
   Machine& spare = scene.simulation.add_machine(scene.simulation.population.empty_node());
   scene.simulation.run_for(Seconds{10});
   scene.faults.take_in(scene.node(0), 0, spare, kUntilHealed);
@@ -42,7 +38,7 @@ TEST_P(TakeInUnder, AStoreThatWasPreparedAndNeverRanAbstainsWithAFoundersKey) {
   ASSERT_TRUE(spare.view().caught_up);
   EXPECT_FALSE(spare.view().voting);
   scene.run_epochs(2);
-  EXPECT_FALSE(spare.has_quarantine());
+  EXPECT_FALSE(spare.holds_any_back());
 }
 
 TEST(TakeIn, TheTakersOwnSeatsGoOnVoting) {
@@ -50,20 +46,7 @@ TEST(TakeIn, TheTakersOwnSeatsGoOnVoting) {
   scene.run_epochs(2);
   scene.faults.take_in(scene.node(1), 0, scene.node(0), {});
   scene.run_epochs(2);
-  EXPECT_EQ(scene.count("check: votes in quarantine"), 0);
-}
-
-// It takes copied votes. With tickets, a stall ends only with the folder that holds them.
-TEST(TakeIn, OnVersion2ItEndsAStallAtAnyMomentOfTheVoting) {
-  for (Time offset{-50}; offset < Time{700}; offset += Time{75}) {
-    Scene scene(on_version_2({.honest_nodes = 4, .honest_relays = 5, .seats = 5}));
-    scene.run_epochs(1);
-    scene.run_to_close(offset);
-    scene.node(0).kill();
-    scene.simulation.run_for(Seconds{20});
-    while (!relays_of(scene.node(0)).empty()) scene.faults.take_in(scene.node(0), 0, scene.node(1), kUntilHealed);
-    scene.run_epochs(2);
-  }
+  EXPECT_TRUE(scene.last_sealed().statement->complete);
 }
 
 // The dead node's two seats may have voted unseen, so their keys are not enough. Its folder is.
@@ -96,9 +79,9 @@ TEST(TakeIn, ItEndsAStallAtAnyMomentOfTheVotingOnceTheFolderFollows) {
 }
 
 // Its first node is started again with the store that it had, and replays or skips. No block has a list of the key yet.
-TEST_P(TakeInUnder, ARelayThatIsMovedBackAbstains) {
+TEST(TakeIn, ARelayThatIsMovedBackAbstains) {
   for (const std::uint32_t recent_epochs : {48, 2}) {
-    Scene scene({.followers = 1, .seats = 5, .term_epochs = 8, .recent_epochs = recent_epochs, .tickets = GetParam()});
+    Scene scene({.followers = 1, .seats = 5, .term_epochs = 8, .recent_epochs = recent_epochs});
     scene.run_epochs(1);
     scene.list(scene.start_newcomer());
     scene.run_epochs(2);
@@ -110,12 +93,12 @@ TEST_P(TakeInUnder, ARelayThatIsMovedBackAbstains) {
     ASSERT_EQ(scene.node(5).view().seats.size(), 1);
     EXPECT_FALSE(scene.node(5).view().voting);
     scene.run_epochs(2);
-    EXPECT_FALSE(scene.node(5).has_quarantine());
+    EXPECT_FALSE(scene.node(5).holds_any_back());
   }
 }
 
-TEST_P(TakeInUnder, ANewStoreForAFoundersKeyThatHasRunAbstains) {
-  Scene scene({.honest_nodes = 12, .honest_relays = 12, .tickets = GetParam()});
+TEST(TakeIn, ANewStoreForAFoundersKeyThatHasRunAbstains) {
+  Scene scene({.honest_nodes = 12, .honest_relays = 12});
   const CommitteeKeys first = keys_of(scene.state().committee);
   scene.run_epochs(3);
   const auto is_newly_seated = [&](Machine& node) {
@@ -134,8 +117,8 @@ TEST_P(TakeInUnder, ANewStoreForAFoundersKeyThatHasRunAbstains) {
   EXPECT_FALSE(node->view().voting);
 }
 
-TEST_P(TakeInUnder, OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch) {
-  Scene scene({.followers = 1, .term_epochs = 10, .tickets = GetParam()});
+TEST(TakeIn, OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch) {
+  Scene scene({.followers = 1, .term_epochs = 10});
   scene.run_epochs(1);
   const PublicKey key = relays_of(scene.node(4)).emplace_back(relays_of(scene.node(0)).front()).key.public_key();
   scene.simulation.checker.on_rollback(scene.node(0));
@@ -168,7 +151,7 @@ TEST(TakeIn, ACloneVotesWhereANodeThatLostPowerMust) {
     const Epoch open = scene.open_epoch();
     scene.run_to_close(Seconds{60});
     EXPECT_GT(scene.open_epoch(), open) << is_cloned;
-    EXPECT_FALSE(started->has_quarantine()) << is_cloned;
+    EXPECT_FALSE(started->holds_any_back()) << is_cloned;
   }
 }
 
@@ -182,7 +165,7 @@ TEST(AddARelay, ItVotesFromTheFirstEpochOfItsSeat) {
   scene.node(0).restart();
   scene.run_epochs(1);
   ASSERT_EQ(scene.state().roster.size(), 7);
-  EXPECT_FALSE(scene.node(0).has_quarantine());
+  EXPECT_FALSE(scene.node(0).holds_any_back());
 }
 
 TEST(AddARelay, ItIsFreedThoughAnotherIsAddedInThatEpoch) {
@@ -196,7 +179,7 @@ TEST(AddARelay, ItIsFreedThoughAnotherIsAddedInThatEpoch) {
   }
   scene.run_epochs(1);
   ASSERT_EQ(scene.state().roster.size(), 6);
-  EXPECT_FALSE(node.has_quarantine());
+  EXPECT_FALSE(node.holds_any_back());
 }
 
 TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
@@ -265,22 +248,7 @@ TEST(ChangeAnAddress, AMemberThatSkipsTheBlockOfItsMoveAndMovesAgainLosesNoVote)
   EXPECT_EQ(scene.enrolled(id)->entry.description.addresses, mover.installation.addresses);
 }
 
-// Two of four seats may be in quarantine, and three may not.
-TEST(AddARelay, ItIsNotCountedAsInQuarantineThoughItSkippedTheBlockOfItsEnrolment) {
-  Scene scene(on_version_2({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2}));
-  scene.run_epochs(1);
-  scene.list(scene.start_newcomer());
-  scene.simulation.run_for(Seconds{20});
-  scene.node(3).kill();
-  scene.run_epochs(7);
-  ASSERT_EQ(scene.state().committee.size(), 4);
-  scene.node(3).start();
-  scene.simulation.run_for(Seconds{20});
-  for (const Host host : {1, 2}) scene.faults.lose_disk(scene.node(host), Loss::kEmptied, {});
-  scene.run_epochs(2);
-}
-
-// With tickets one of four seats may be lost, so the log needs the joiner's.
+// One of four seats may be lost, so the log needs the joiner's.
 TEST(AddARelay, ItMakesUpForALostDiskThoughItSkippedTheBlockOfItsEnrolment) {
   Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
   scene.run_epochs(1);

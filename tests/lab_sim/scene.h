@@ -10,7 +10,6 @@
 namespace driftway::sim {
 
 inline void PrintTo(Trick trick, std::ostream* out) { *out << to_string(trick); }
-inline void PrintTo(Tickets when, std::ostream* out) { *out << (when == Tickets::kNever ? "quarantine" : "tickets"); }
 inline void PrintTo(Loss loss, std::ostream* out) { *out << (loss == Loss::kEmptied ? "emptied" : "restored"); }
 
 // Every relay has a node and a seat: f is 2, and a quorum is 5.
@@ -21,11 +20,6 @@ inline Shape five_and_two_colluders() {
   Shape shape = seven_nodes();
   shape.honest_nodes = shape.honest_relays = 5;
   shape.colluding_nodes = shape.colluding_relays = 2;
-  return shape;
-}
-
-inline Shape on_version_2(Shape shape = {}) {
-  shape.tickets = Tickets::kNever;
   return shape;
 }
 

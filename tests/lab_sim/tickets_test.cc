@@ -52,7 +52,7 @@ TEST(Tickets, AreRenewedBySeatsAndIncomingSeatsAlone) {
     }
     EXPECT_EQ(renewed, expected);
     for (Machine& machine : scene.simulation.machines) {
-      EXPECT_FALSE(machine.has_quarantine());
+      EXPECT_FALSE(machine.holds_any_back());
       EXPECT_LE(machine.disk.load<HeldTickets>(Table::kTickets).value().size(), 2);
     }
   }
@@ -81,7 +81,7 @@ TEST(Tickets, OutlastAPowerCutEverywhereAtAnyMoment) {
     scene.faults.cut_all_power(Seconds{20});
     scene.simulation.run_for(Seconds{30});
     scene.run_epochs(1);
-    for (Machine& machine : scene.simulation.machines) ASSERT_FALSE(machine.has_quarantine()) << offset_ms;
+    for (Machine& machine : scene.simulation.machines) ASSERT_FALSE(machine.holds_any_back()) << offset_ms;
   }
 }
 
@@ -113,7 +113,7 @@ TEST(Tickets, HoldBackADiskThatSkipsThoughTheOtherLeftNoReport) {
   const Disk unmounted = node.disk;
   scene.faults.lose_disk(node, Loss::kEmptied, {});
   scene.run_epochs(1);
-  ASSERT_FALSE(node.has_quarantine());
+  ASSERT_FALSE(node.holds_any_back());
   scene.faults.kill(node, kUntilHealed);
   scene.run_epochs(5);
   scene.faults.lose_disk(node, Loss::kRolledBack, unmounted);
@@ -189,9 +189,9 @@ TEST(Tickets, EndTheVoteOfAnImageThatWasTakenWithoutASeat) {
       scene.faults.lose_disk(node, Loss::kRolledBack, images.begin()->second);
       scene.simulation.run_for(Seconds{30});
       ASSERT_EQ(node.head().epoch, scene.open_epoch());
-      EXPECT_TRUE(node.has_quarantine());
+      EXPECT_TRUE(node.holds_any_back());
       scene.run_epochs(1);
-      EXPECT_FALSE(node.has_quarantine());
+      EXPECT_FALSE(node.holds_any_back());
     }
   }
 }
@@ -208,7 +208,7 @@ TEST(Tickets, OfAnImageAreSuspendedThoughItIsRestartedInTheOneEpochThatOutdatesI
   ASSERT_EQ(node.head().epoch, Epoch{3});
   node.restart();
   scene.simulation.run_for(Seconds{20});
-  EXPECT_TRUE(node.has_quarantine());
+  EXPECT_TRUE(node.holds_any_back());
 }
 
 TEST(Tickets, OfAnImageAreSuspendedByTheReportOfItsOwnEpoch) {
@@ -222,10 +222,10 @@ TEST(Tickets, OfAnImageAreSuspendedByTheReportOfItsOwnEpoch) {
   scene.run_epochs(1);
   node.start();
   scene.simulation.run_for(Seconds{20});
-  EXPECT_FALSE(node.has_quarantine());
+  EXPECT_FALSE(node.holds_any_back());
   scene.faults.lose_disk(node, Loss::kRolledBack, image);
   scene.simulation.run_for(Seconds{20});
-  EXPECT_TRUE(node.has_quarantine());
+  EXPECT_TRUE(node.holds_any_back());
 }
 
 TEST(Tickets, StayWithASeatWhoseOperatorReportsWhileItsNodeIsOffForTerms) {
@@ -257,7 +257,7 @@ TEST(Tickets, StayWithANodeWithAnOutsideProberThatIsOffOverTheClose) {
   scene.faults.kill(node, Seconds{10});
   scene.simulation.run_for(Seconds{30});
   ASSERT_EQ(node.head().epoch, Epoch{3});
-  EXPECT_FALSE(node.has_quarantine());
+  EXPECT_FALSE(node.holds_any_back());
 }
 
 TEST(Tickets, StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts) {
@@ -348,7 +348,7 @@ TEST(Tickets, StayWithANodeWithoutSeatsBesideItsFreshImage) {
   for (int epoch = 0; epoch < 12; ++epoch) {
     scene.run_epochs(1);
     for (const Machine* each : originals) {
-      const bool lacks_it = each->has_quarantine();
+      const bool lacks_it = each->holds_any_back();
       EXPECT_FALSE(std::exchange(lacked_it[each->host], lacks_it) && lacks_it) << each->host << " in " << epoch;
     }
   }
@@ -359,13 +359,13 @@ TEST(Tickets, ComeBackToARunningNodeThoughItsFirstDrawMissesTheBlock) {
   scene.run_epochs(3);
   Machine& first = first_without_a_seat(scene);
   scene.faults.lose_disk(clone_of(scene, first, first.disk), Loss::kEmptied, {});
-  while (!first.has_quarantine()) scene.run_epochs(1);
+  while (!first.holds_any_back()) scene.run_epochs(1);
   scene.faults.partition({{{first.host, 1}}, true}, scene.simulation.shape.epoch_length + Seconds{5});
   scene.run_epochs(1);
-  ASSERT_TRUE(first.has_quarantine());
+  ASSERT_TRUE(first.holds_any_back());
   for (bool lacked_it = true; scene.open_epoch() < Epoch{15};) {
     scene.run_epochs(1);
-    EXPECT_FALSE(std::exchange(lacked_it, first.has_quarantine()) && first.has_quarantine());
+    EXPECT_FALSE(std::exchange(lacked_it, first.holds_any_back()) && first.holds_any_back());
   }
 }
 
@@ -436,7 +436,7 @@ TEST(Tickets, MakeACloneGiveWayToItsRunningOriginal) {
     const Epoch open = scene.open_epoch();
     Machine& clone = clone_of(scene, scene.node(0), scene.node(0).disk);
     scene.simulation.run_for(Seconds{10});
-    EXPECT_TRUE(clone.has_quarantine()) << offset_ms;
+    EXPECT_TRUE(clone.holds_any_back()) << offset_ms;
     EXPECT_TRUE(!clone.view().signed_elsewhere.empty() || clone.view().counters.contains("forgotten_signatures"))
         << offset_ms;
     EXPECT_FALSE(scene.node(0).view().counters.contains("forgotten_signatures")) << offset_ms;
@@ -496,7 +496,7 @@ TEST(Tickets, LetOneOfTwoMachinesVoteAndAlarmBothWithinTwoEpochs) {
       for (int epoch = 0; epoch < 5; ++epoch) {
         scene.run_epochs(1);
         scene.simulation.run_for(Seconds{20});
-        ASSERT_TRUE(first.has_quarantine() || second.has_quarantine() || (is_clone && !has_seat && epoch == 0));
+        ASSERT_TRUE(first.holds_any_back() || second.holds_any_back() || (is_clone && !has_seat && epoch == 0));
         for (const Machine* machine : {&first, &second}) {
           if (!machine->view().signed_elsewhere.empty()) alarmed.insert(machine);
         }
@@ -563,7 +563,7 @@ TEST(Tickets, AreErasedByAnImageThatMeetsItsOwnList) {
   scene.simulation.run_for(Seconds{30});
   scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, image);
   scene.simulation.run_for(Seconds{30});
-  EXPECT_TRUE(scene.node(0).has_quarantine());
+  EXPECT_TRUE(scene.node(0).holds_any_back());
 }
 
 // If both drew the same, the log would name two stores.
@@ -592,7 +592,7 @@ TEST(Tickets, AreDrawnAtOnceByARelayWithoutASeatThatHasLostItsDisk) {
   Machine& node = first_without_a_seat(scene);
   scene.faults.lose_disk(node, Loss::kEmptied, {});
   scene.run_epochs(1);
-  EXPECT_FALSE(node.has_quarantine());
+  EXPECT_FALSE(node.holds_any_back());
 }
 
 // Without tickets such a network goes on, by copying votes.
@@ -630,96 +630,6 @@ TEST(Tickets, KeepAFolderFromSpeakingForAKeyThatAnotherStoreHasTaken) {
   const std::array<OldFolder, 2> folders{{{"old", &old}, {"newest", &newest}}};
   EXPECT_THAT([&] { salvage(scene.node(1).installation.network, folders); },
               testing::ThrowsMessage<Error>(HasSubstr("hold 1 seats")));
-}
-
-class SwitchToTickets : public testing::Test {
- protected:
-  void SetUp() override {
-    scene.run_epochs(2);
-    starts = scene.state().upgrade.value().starts;
-  }
-  void run_to(Epoch epoch) { scene.run_epochs(epoch.value - scene.open_epoch().value); }
-
-  Scene scene{{.honest_nodes = 7,
-               .honest_relays = 7,
-               .seats = 7,
-               .term_epochs = 20,
-               .recent_epochs = 2,
-               .tickets = Tickets::kAfterAnUpgrade}};
-  Epoch starts;
-};
-
-TEST_F(SwitchToTickets, CostsNoVoteAndKeepsTheOldBytesUntilItsFirstBlock) {
-  for (; scene.open_epoch() < starts + 2; scene.run_epochs(1)) {
-    scene.run_to_close(Seconds{-1});
-    EXPECT_EQ(scene.state().tickets.empty(), scene.open_epoch() <= starts);
-    for (const Machine& machine : scene.simulation.machines) EXPECT_FALSE(holds_any_seat_back(machine));
-  }
-  EXPECT_TRUE(scene.record(starts - 1).block->body[Section::kNonces].empty());
-  scene.simulation.reference.check_recompute(scene.node(0));
-}
-
-TEST_F(SwitchToTickets, CostsANodeThatReplaysItNoVote) {
-  run_to(starts - 1);
-  scene.faults.kill(scene.node(0), kUntilHealed);
-  run_to(starts + 1);
-  scene.node(0).start();
-  scene.run_to_close(Seconds{-1});
-  EXPECT_TRUE(scene.node(0).view().voting);
-}
-
-TEST_F(SwitchToTickets, LetsASoundNodeThatWasOffForLongEndAStall) {
-  scene.faults.kill(scene.node(0), kUntilHealed);
-  run_to(starts + 5);
-  for (const Host host : {1, 2}) scene.faults.kill(scene.node(host), kUntilHealed);
-  scene.run_to_close(Seconds{30});
-  const Epoch stalled = scene.open_epoch();
-  scene.node(0).start();
-  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() > stalled; }, kTimeToHeal));
-}
-
-TEST_F(SwitchToTickets, CostsANodeThatMustSkipItOneEpochUnlessItsOperatorVouches) {
-  for (const Host host : {0, 1}) scene.faults.kill(scene.node(host), kUntilHealed);
-  const Epoch left = scene.open_epoch();
-  run_to(starts + 3);
-  scene.drop_block_everywhere(left);
-  for (const Host host : {0, 1}) scene.node(host).start();
-  scene.simulation.run_for(Seconds{60});
-  scene.faults.vouch_for(scene.node(1));
-  scene.run_to_close(Seconds{-1});
-  EXPECT_FALSE(scene.node(0).view().voting);
-  EXPECT_TRUE(scene.node(1).view().voting);
-  scene.run_epochs(1);
-  scene.run_to_close(Seconds{-1});
-  EXPECT_TRUE(scene.node(0).view().voting);
-}
-
-TEST_F(SwitchToTickets, GivesAKeyInQuarantineNoBlankTicket) {
-  run_to(starts - 1);
-  scene.run_to_close(Time{-1});
-  scene.faults.lose_disk(scene.node(0), Loss::kEmptied, {});
-  run_to(starts);
-  scene.run_to_close(Seconds{-1});
-  EXPECT_FALSE(scene.node(0).view().voting);
-  scene.run_epochs(1);
-  scene.run_to_close(Seconds{-1});
-  EXPECT_TRUE(scene.node(0).view().voting);
-}
-
-// The other disk is freed before the switch, and stops before it has logged a ticket. It may have left no report.
-TEST_F(SwitchToTickets, GivesNoBlankTicketToADiskThatSkipsItAfterAnotherRan) {
-  Machine& node = scene.node(0);
-  const Disk unmounted = node.disk;
-  scene.faults.lose_disk(node, Loss::kEmptied, {});
-  run_to(starts - 1);
-  scene.run_to_close();
-  scene.faults.kill(node, kUntilHealed);
-  run_to(starts + 3);
-  ASSERT_EQ(named_tickets(scene.state(), {first_key_on(node)}).begin()->second, kBlankTicket);
-  scene.faults.lose_disk(node, Loss::kRolledBack, unmounted);
-  scene.simulation.run_for(Seconds{20});
-  ASSERT_EQ(node.head().epoch, scene.open_epoch());
-  EXPECT_FALSE(node.view().voting);
 }
 
 }  // namespace

@@ -14,11 +14,6 @@ TEST_P(Seed, KeepsEveryPromise) {
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 
-TEST_P(Seed, KeepsEveryPromiseOnVersion2) {
-  const TrialResult result = run_trial(GetParam(), {.stays_on_version_2 = true});
-  EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
-}
-
 TEST_P(Seed, KeepsEveryPromiseWithHourlyEpochs) {
   const TrialResult result = run_trial(GetParam(), {.faulty_epochs = 3, .is_hourly = true});
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;

@@ -51,6 +51,12 @@ class LayoutTest(unittest.TestCase):
             found = {str(file.with_suffix("")) for file, text in texts.items() if f"#include {header}" in text}
             self.assertLessEqual(found, known, header)
 
+    def test_src_includes_only_rule_4_and_the_readers_of_old_formats_from_frozen(self) -> None:
+        text = "".join(file.read_text() for file in [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cc")])
+        folders = set(re.findall(r'^#include "frozen/(\w+)/', text, re.M))
+        self.assertLessEqual(folders, {"rule4", "locate", "standing", "format1", "format2"})
+        self.assertEqual(set(re.findall(r'^#include "frozen/format1/(.*)"', text, re.M)), {"door.h"})
+
     def test_the_counters_with_help_texts_are_those_in_the_source(self) -> None:
         texts = {str(file.relative_to(SOURCE)): file.read_text() for file in SOURCE.rglob("*.cc")}
         counted = set(re.findall(r'(?:outbox_?\.count\(|  count\(|counters_\[)"(\w+)"', "".join(texts.values())))

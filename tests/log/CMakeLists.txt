@@ -1,1 +1,1 @@
-driftway_test(log driftway_log)
+driftway_test(log driftway_rule_book)

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "frozen/rule_book/rule_book.h"
 #include "log/inclusion.h"
 #include "tests/log/chain.h"
 
@@ -51,7 +52,7 @@ TEST_F(BlockTest, ALeaderCannotAddAReportThatOnlyFListsName) {
 
 class Version2BlockTest : public BlockTest {
  protected:
-  Version2BlockTest() { chain = Chain(small_genesis(20, 7, {2})); }
+  Version2BlockTest() { chain = Chain(small_genesis(20, 7, {2}), every_version()); }
 };
 
 TEST_F(Version2BlockTest, HoldsExactlyTheNoncesThatMoreThanFListsName) {

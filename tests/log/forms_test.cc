@@ -1,6 +1,7 @@
 // The encodings that version 3 of the rules brought. Those that are spelt out here must never change.
 #include <gmock/gmock.h>
 
+#include "frozen/rule_book/rule_book.h"
 #include "log/piece_range.h"
 #include "tests/log/chain.h"
 
@@ -84,7 +85,7 @@ TEST(Forms, APartOutsideTheTreeDoesNotMatchTheHeader) {
 
 // Nodes of release 0.3.0 refuse them, so taking one would split the committee.
 TEST(Forms, Version2TakesNoPartOfTheNewForm) {
-  Chain chain(small_genesis(4, 4, {2}));
+  Chain chain(small_genesis(4, 4, {2}), every_version());
   chain.close();
   auto report = body_of<Report>(chain.report(0).bytes);
   report.is_short = true;
@@ -159,7 +160,7 @@ TEST(DueChanges, ACollisionInEightBytesEnrolsNothingThatTheDirectoryLacks) {
 
 TEST(DueChanges, EachVersionTakesOnlyListsWithItsOwnTags) {
   for (const RuleVersion version : {RuleVersion{3}, RuleVersion{4}}) {
-    const Chain chain(small_genesis(4, 4, version));
+    const Chain chain(small_genesis(4, 4, version), every_version());
     const auto check = [&](bool has_short_tags) {
       check_part(*chain.context, Section::kLists,
                  chain.sign(chain.seat_key(0), Purpose::kList, 0, List{.has_short_tags = has_short_tags}));

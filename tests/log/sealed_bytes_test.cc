@@ -1,6 +1,7 @@
 // Pins all that version 3 seals, but for its schedule and scoring, which tests/vectors pins. These must never change.
 #include <gmock/gmock.h>
 
+#include "frozen/rule_book/rule_book.h"
 #include "log/tickets.h"
 #include "tests/log/chain.h"
 
@@ -8,7 +9,7 @@ namespace driftway::testing {
 namespace {
 
 RuleBook with_made_up_findings() {
-  RuleBook book = RuleBook::released();
+  RuleBook book = every_version();
   Rules& third = book.versions.at(2);
   third.draw_schedule = [frozen = book.versions.at(1).draw_schedule](const AuditParameters& parameters,
                                                                      std::span<const Auditee> auditees,

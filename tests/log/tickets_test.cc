@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "frozen/rule_book/rule_book.h"
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
@@ -13,7 +14,7 @@ class TicketsTest : public ::testing::Test {
   static Chain make_chain() {
     Genesis genesis = small_genesis(8, 4);
     genesis.term_epochs = 2;
-    RuleBook rules = RuleBook::released();
+    RuleBook rules = every_version();
     rules.versions.back().has_tickets = true;
     return Chain(genesis, rules);
   }

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "frozen/rule_book/rule_book.h"
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
@@ -59,7 +60,7 @@ TEST(Unlisted, ANewAddressClearsArrearsInVersion2Alone) {
   for (const RuleVersion version : {RuleVersion{1}, RuleVersion{2}}) {
     Genesis genesis = small_genesis(20, 4);
     genesis.format = genesis_format(version);
-    Chain chain(genesis);
+    Chain chain(genesis, every_version());
     const Change move{Enrolment::of(key_of(0), [] {
       Description moved = description_of(0);
       moved.addresses = description_of(99).addresses;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "frozen/rule_book/rule_book.h"
 #include "tests/log/chain.h"
 #include "tests/support/known_bug.h"
 
@@ -13,7 +14,7 @@ constexpr std::uint32_t kRelays = 20;
 // A network of 20 relays in epoch 1, whose notice lasts two epochs.
 class Upgrading {
  public:
-  explicit Upgrading(RuleVersion first, std::uint32_t seats = 4, RuleBook rules = RuleBook::released())
+  explicit Upgrading(RuleVersion first, std::uint32_t seats = 4, RuleBook rules = every_version())
       : chain(genesis_of(first, seats), std::move(rules)) {
     chain.close();
   }
@@ -50,7 +51,7 @@ class Upgrading {
 
 TEST(Upgrade, ANewNetworkStartsOnTheNewestRulesAndNoGenesisOnLaterOnes) {
   Genesis genesis = small_genesis(4, 4);
-  EXPECT_EQ(first_state(genesis).rules, RuleBook::released().newest());
+  EXPECT_EQ(first_state(genesis).rules, every_version().newest());
   ++genesis.format;
   EXPECT_THROW(genesis.check(), Invalid);
 }
@@ -120,12 +121,12 @@ TEST(Upgrade, IsNotVetoedByIdsThatTheDirectoryHasDropped) {
 }
 
 TEST(Upgrade, LeadsOutOfRulesThatAlwaysFail) {
-  RuleBook judge_fails = RuleBook::released();
+  RuleBook judge_fails = every_version();
   judge_fails.versions.back().judge = [](auto&&...) -> Assessment { throw std::out_of_range("a defect"); };
-  RuleBook schedule_fails = RuleBook::released();
+  RuleBook schedule_fails = every_version();
   schedule_fails.versions.back().draw_schedule = [](auto&&...) -> Draw { throw std::out_of_range("a defect"); };
   for (RuleBook book : {judge_fails, schedule_fails}) {
-    book.versions.push_back(RuleBook::released().versions.back());
+    book.versions.push_back(every_version().versions.back());
     Upgrading network(kNewestRules, 4, book);
     ASSERT_FALSE(network.chain.close().statement.complete);
     for (int epoch = 0; epoch < 3; ++epoch) network.close(20);
@@ -164,11 +165,11 @@ bool waits_for_the_living(RuleVersion from) {
 
 TEST(Upgrade, SeatsNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment) {
   EXPECT_TRUE(waits_for_the_living(kNewestRules));
-  EXPECT_FALSE(waits_for_the_living({3}));  // That draw is frozen. See NewRules for what nodes do about it.
+  EXPECT_FALSE(waits_for_the_living({3}));  // That draw is frozen.
 }
 
 std::size_t seats_drawn_under(RuleVersion version, const Roster& roster, Epoch epoch) {
-  return RuleBook::released().versions.at(version.value - 1).draw_committee(roster, epoch, 256, {}).size();
+  return every_version().versions.at(version.value - 1).draw_committee(roster, epoch, 256, {}).size();
 }
 
 Roster reporting_roster() {

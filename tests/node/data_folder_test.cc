@@ -9,6 +9,11 @@ namespace fs = std::filesystem;
 using testing::AllOf;
 using testing::HasSubstr;
 
+bool votes_for_none(const std::unique_ptr<Store>& store) {
+  const Head head = store->load<Head>(Table::kHead).value();
+  return head.quarantine || head.hosted.value().empty();
+}
+
 TEST(DataFolder, IsMadeOnlyOnRequestAndRecoversWithAFreshNonce) {
   const SmallNetwork small(1);
   const Network network(small.genesis);
@@ -68,15 +73,15 @@ TEST(DataFolder, ACopyStartsButVotesOnlyOnItsOperatorsWord) {
     fs::remove_all(copy);
     fs::copy(small.config.data, copy, fs::copy_options::recursive);
     open_data_folder(copy, network, origin, hosted);
-    return open_data_folder(copy, network, {}, keys)->load<Head>(Table::kHead)->quarantine.has_value();
+    return votes_for_none(open_data_folder(copy, network, {}, keys));
   };
   EXPECT_TRUE(is_quarantined_after({}, {}));
   EXPECT_TRUE(is_quarantined_after(Origin::kRecovered, keys));
-  EXPECT_TRUE(open_data_folder(copy, network, Origin::kMoved, keys)->load<Head>(Table::kHead)->quarantine);
+  EXPECT_TRUE(votes_for_none(open_data_folder(copy, network, Origin::kMoved, keys)));
   EXPECT_FALSE(is_quarantined_after(Origin::kMoved, keys));
 
   EXPECT_TRUE(is_quarantined_after({}, keys));
-  EXPECT_TRUE(open_data_folder(copy, network, Origin::kMoved, keys)->load<Head>(Table::kHead)->quarantine);
+  EXPECT_TRUE(votes_for_none(open_data_folder(copy, network, Origin::kMoved, keys)));
   const Head revived = open_data_folder(copy, network, Origin::kVouched, keys)->load<Head>(Table::kHead).value();
   EXPECT_FALSE(revived.quarantine);
   EXPECT_THAT(revived.hosted.value(), testing::ElementsAreArray(keys));
@@ -94,9 +99,9 @@ TEST(DataFolder, ADoubtOutlastsAStartThatFailsAndAMove) {
   other.name = "other";
   EXPECT_THROW(open_data_folder(restored, Network(other), {}, keys), Error);
   fs::copy(restored, moved, fs::copy_options::recursive);
-  EXPECT_TRUE(open_data_folder(moved, network, Origin::kMoved, keys)->load<Head>(Table::kHead)->quarantine);
+  EXPECT_TRUE(votes_for_none(open_data_folder(moved, network, Origin::kMoved, keys)));
   open_data_folder(moved, network, Origin::kVouched, keys);
-  EXPECT_FALSE(open_data_folder(moved, network, {}, keys)->load<Head>(Table::kHead)->quarantine);
+  EXPECT_FALSE(votes_for_none(open_data_folder(moved, network, {}, keys)));
 }
 
 TEST(DataFolder, AYoungStoreThatIsMovedWithoutItsOtherFilesIsDamaged) {

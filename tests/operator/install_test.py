@@ -18,6 +18,16 @@ class Install(unittest.TestCase):
         subprocess.check_output(["cmake", "--install", build, "--prefix", "my prefix"], cwd=folder)
         prefix = folder / "my prefix"
         program = prefix / "bin/driftway-audit"
+        old = Path(__file__).resolve().parents[1] / "format1/fixtures"
+        recompute = [
+            "recompute",
+            "--genesis",
+            old / "genesis.bin",
+            "--file",
+            old / "exported.epoch",
+            "--format=summary",
+        ]
+        subprocess.run([program, *recompute], check=True)  # It takes the second program.
         unit = (prefix / "lib/systemd/system/driftway-audit.service").read_text()
         self.assertIn(f'\nExecStart="{program}" node ', unit)
         relay = ["--id", "a", "--address", "192.0.2.1", "--country", "IS", "--lat", "64.1", "--lon", "-21.9"]

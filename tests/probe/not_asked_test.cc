@@ -100,7 +100,6 @@ TEST(NotAsked, IsNotWonBySilenceOnOneFamilyEvenByAllWhoHaveIt) {
 TEST(BrokenIpv6, LeavesARelayItsTimesOverIpv4) {
   for (const Families working : {kIpv4, kIpv6}) {
     ProbePlan plan = half_dual_stack(plan_of({0}, relays_from(1000, 40)));
-    plan.marks_ipv4_only = true;
     Exchange exchange(plan, half_dual_stack(plan_of(relays_from(1000, 40), {0})));
     exchange.round_trip = [&](const Probe& probe) {
       const bool is_answered = exchange.asked.back().family == working || probe.answerer.value % 2 == 0;
@@ -115,7 +114,6 @@ TEST(BrokenIpv6, LeavesARelayItsTimesOverIpv4) {
 TEST(BrokenIpv6, TurnsNoSlowAnswerIntoSilence) {
   for (const Milliseconds time : {Milliseconds{326}, Milliseconds{340}, Milliseconds{1400}}) {
     ProbePlan plan = half_dual_stack(plan_of({0}, relays_from(1000, 40)));
-    plan.marks_ipv4_only = true;
     Exchange exchange(plan, half_dual_stack(plan_of(relays_from(1000, 40), {0})));
     exchange.round_trip = [&](const Probe& /*probe*/) {
       return exchange.asked.back().family == kIpv4 ? std::optional(time) : std::nullopt;

@@ -186,19 +186,19 @@ TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyWhoseReportOfThatEpochItLacks) {
 }
 
 TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatAnotherHasInQuarantine) {
-  stores[1].values[{Table::kQuarantine}] = encode(QuarantinedKeys{{}, {chain.context->keys[0]}});
-  EXPECT_THAT(refusal(), HasSubstr("hold 4 seats"));
-}
-
-TEST_F(RelaunchTest, AQuarantineThatOnlyTheHeadHasEndedTakesNoSeat) {
-  stores[0].values[{Table::kQuarantine}] = encode(QuarantinedKeys{{}, {chain.context->keys[0]}});
-  EXPECT_EQ(refusal(), "none");
+  MemoryArchive other = stores[0];
+  auto head = other.load<Head>(Table::kHead).value();
+  head.quarantine = Quarantine{};
+  other.values[{Table::kHead}] = encode(head);
+  std::vector<OldFolder> all = folders();
+  all.push_back({"other", &other});
+  EXPECT_THAT([&] { salvage(chain.network, all); }, ThrowsMessage<Error>(HasSubstr("hold 4 seats")));
 }
 
 TEST_F(RelaunchTest, AQuarantineInAFolderThatWasGivenUpLongAgoTakesNoSeat) {
   MemoryArchive old = stores[0];
-  old.values[{Table::kHead}] = encode(Head{.network = chain.network->id, .epoch = {1}});
-  old.values[{Table::kQuarantine}] = encode(QuarantinedKeys{{}, {chain.context->keys[0]}});
+  old.values[{Table::kHead}] = encode(Head{
+      .network = chain.network->id, .epoch = {1}, .quarantine = Quarantine{}, .hosted = {{chain.context->keys[0]}}});
   const WallTime now = chain.context->state.closes_at;
   stores[0].values[{Table::kSealedAt, {1}}] = encode(now);
   std::vector<OldFolder> all = folders();

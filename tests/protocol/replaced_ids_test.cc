@@ -54,10 +54,6 @@ bool is_complete_with_the_reports_of(const Context& context, std::uint32_t first
 
 TEST(ReplacedIds, AreNotDrawnAsPeers) { EXPECT_NEAR(share_of_the_operator_among_peers(with_sets(3)), 0.15, 0.02); }
 
-TEST(ReplacedIds, AreDrawnUnderVersion3AsTheReleaseThatSharesItsNetworkDrawsThem) {
-  EXPECT_NEAR(share_of_the_operator_among_peers(with_sets(3, [](State& state) { state.rules = {3}; })), 0.35, 0.02);
-}
-
 TEST(ReplacedIds, NeitherSpoilAnEpochByTheirSilenceNorCompleteOneByTheirReports) {
   EXPECT_TRUE(is_complete_with_the_reports_of(*with_sets(3), 0, 55));
   EXPECT_FALSE(is_complete_with_the_reports_of(*with_sets(3), 55, kHonestIds + 3 * kIdsOfASet));

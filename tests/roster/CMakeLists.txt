@@ -1,1 +1,1 @@
-driftway_test(roster driftway_log)
+driftway_test(roster driftway_rule_book)

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "frozen/rule_book/rule_book.h"
 #include "log/rules.h"
 
 namespace driftway {
@@ -16,7 +17,7 @@ TEST(Room, JoinsFillTheRosterToItsVersionsLimitAndNoFurther) {
     std::vector<Change> joins;
     while (joins.size() < 15'000) joins.push_back({Enrolment{unchecked_entry(1 + 12 * joins.size())}});
     FormerRelays former;
-    change_roster(roster, former, joins, 0, RuleBook::released().find(version)->changes);
+    change_roster(roster, former, joins, 0, every_version().find(version)->changes);
     EXPECT_EQ(roster.size(), limit);
     EXPECT_TRUE(std::ranges::adjacent_find(roster, std::greater_equal{}, &Relay::id) == roster.end());
     EXPECT_TRUE(find_relay(roster, joins[9'999].id()));

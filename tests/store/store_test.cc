@@ -559,21 +559,6 @@ TEST_F(StoreOfRelease3, IsNoCopy) {
   for (int start = 0; start < 2; ++start) put(*open_store(folder), kSecond, Bytes{1});
 }
 
-TEST_F(StoreOfRelease3, IsInDoubtOnceIfTheReleaseBeforeCouldHaveVotedOnIt) {
-  leave_under({1});
-  open_copy(folder);  // As a start that is interrupted before it commits.
-  EXPECT_THROW(open_store(folder), Copied);
-  put(*open_copy(folder), kSecond, Bytes{1});
-  EXPECT_FALSE(may_be_a_copy(folder));
-}
-
-TEST_F(StoreOfRelease3, IsInDoubtIfItHasLostItsState) {
-  leave_under({2});
-  sqlite::Connection(file, SQLITE_OPEN_READWRITE)
-      .execute("INSERT INTO entries SELECT ~kind, epoch, slot, NULL FROM entries WHERE epoch = 5");
-  EXPECT_TRUE(may_be_a_copy(folder));
-}
-
 TEST_F(StoreTest, TakesNoValueFromAProgramThatCountsNoCommits) {
   sqlite::Connection other(file, SQLITE_OPEN_READWRITE);
   EXPECT_THAT(failure_of([&] { other.execute("INSERT OR REPLACE INTO entries VALUES (1, 2, 3, NULL)"); }),

@@ -6,6 +6,8 @@
 
 namespace driftway {
 
+std::shared_ptr<const Network> network_served_by(const Egress& egress, const Url& node);  // On its word.
+
 // The epoch that `export` would write: from the node, or else from those that keep it, and checked against genesis.
 EpochExport checked_export(const Egress& egress, const LogOptions& options,
                            const std::shared_ptr<const Network>& network,

@@ -16,9 +16,7 @@ class App;
 
 namespace driftway {
 
-void add_explain_command(CLI::App& program);
 void add_preview_command(CLI::App& program);
-void add_log_commands(CLI::App& program);
 void add_history_command(CLI::App& program);
 void add_study_commands(CLI::App& program);
 void add_explained_study_options(CLI::App& explain, StudyOptions& options);
@@ -39,6 +37,8 @@ struct LogOptions {
 };
 void run_recompute(const LogOptions& options);
 void run_export(const LogOptions& options);
+void add_log_commands(CLI::App& program, decltype(&run_recompute) recomputes = run_recompute,
+                      decltype(&run_export) exports = run_export);
 
 struct ExplainOptions {
   std::string relay;
@@ -49,5 +49,7 @@ struct ExplainOptions {
   StudyOptions study;  // With round trips, no node is asked.
 };
 void run_explain(const ExplainOptions& options);
+void add_explain_command(CLI::App& program, decltype(&run_explain) explains = run_explain);
+std::string explanation_as_asked(const Json& explanation, const ExplainOptions& options);
 
 }  // namespace driftway

@@ -1,6 +1,8 @@
 #include <cmath>
 
+#include "api/explanation_json.h"
 #include "cli/auditors/commands.h"
+#include "cli/common/program.h"
 #include "cli/common/terminal_text.h"
 #include "files/csv_writer.h"
 #include "files/utc_time.h"
@@ -138,16 +140,15 @@ std::string explanation_csv(const Json& explanation) {
   return csv.take();
 }
 
-std::string explanation_as_asked(const Json& explanation, const ExplainOptions& options) {
-  if (options.format == "json") return explanation.dump(2, ' ', true, Json::error_handler_t::replace) + "\n";
-  return without_controls(options.format == "csv" ? explanation_csv(explanation)
-                                                  : explanation_text(explanation, options.all));
-}
-
 std::string explanation_from(const Url& url, const ExplainOptions& options, WhenBusy when_busy) {
   HttpClient node(options.asked.egress(), url, kDefaultSourcePatience, when_busy);
-  const std::string body =
-      options.asked.file_of_epoch(node, options.epoch, "explanation?relay=" + url_escaped(options.relay));
+  std::string body;
+  try {
+    body = options.asked.file_of_epoch(node, options.epoch, "explanation?relay=" + url_escaped(options.relay));
+  } catch (const Error& refusal) {
+    if (std::string_view(refusal.what()).contains(kOfRetiredRules)) throw NeedsThePast();
+    throw;
+  }
   try {
     return explanation_as_asked(Json::parse(body), options);
   } catch (const Json::exception&) {
@@ -156,6 +157,12 @@ std::string explanation_from(const Url& url, const ExplainOptions& options, When
 }
 
 }  // namespace
+
+std::string explanation_as_asked(const Json& explanation, const ExplainOptions& options) {
+  if (options.format == "json") return explanation.dump(2, ' ', true, Json::error_handler_t::replace) + "\n";
+  return without_controls(options.format == "csv" ? explanation_csv(explanation)
+                                                  : explanation_text(explanation, options.all));
+}
 
 void run_explain(const ExplainOptions& options) {
   if (!options.study.rtts.empty()) {

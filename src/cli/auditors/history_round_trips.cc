@@ -24,12 +24,6 @@ struct TimedEpoch {
   history::Timings timings;
 };
 
-std::shared_ptr<const Network> network_served_by(const Egress& egress, const Url& node) {
-  auto genesis = decode<Genesis>(bytes_of(download(egress, node, "/v1/genesis").required()));
-  genesis.check();
-  return std::make_shared<const Network>(std::move(genesis));
-}
-
 TimedEpoch timed_epoch_from(const Url& node, const std::string& epoch, const HistoryOptions& options) try {
   const Egress egress = options.asked.egress();
   const auto network = options.genesis.empty() ? network_served_by(egress, node) : read_genesis_file(options.genesis);

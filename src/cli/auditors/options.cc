@@ -17,9 +17,9 @@ void add_log_options(const Command<LogOptions>& command) {
 
 }  // namespace
 
-void add_explain_command(CLI::App& program) {
+void add_explain_command(CLI::App& program, decltype(&run_explain) explains) {
   const Command explain(program, kOperators, "explain", "Say why a relay is verified or not, and what to do about it",
-                        run_explain);
+                        explains);
   ExplainOptions& options = *explain.options;
   explain.option("relay", options.relay, "RELAY", "Its id in Driftway's directory, or its IP address")->required();
   options.asked.add_options(*explain.app);
@@ -32,9 +32,9 @@ void add_explain_command(CLI::App& program) {
   add_explained_study_options(*explain.app, options.study);
 }
 
-void add_log_commands(CLI::App& program) {
+void add_log_commands(CLI::App& program, decltype(&run_recompute) recomputes, decltype(&run_export) exports) {
   const Command recompute(program, kAuditors, "recompute", "Check a copy of the log offline, and recompute a verdict",
-                          run_recompute);
+                          recomputes);
   add_log_options(recompute);
   recompute.option("--file", recompute.options->file, "FILE", "Output of export, instead of --data")
       ->excludes("--data", "--node");
@@ -46,8 +46,7 @@ void add_log_commands(CLI::App& program) {
   recompute.option("--format", recompute.options->format, "", "Of the verdict")
       ->check(CLI::IsMember({"bytes", "csv", "json", "geojson", "summary"}));
 
-  const Command exporting(program, kAuditors, "export", "Write one epoch as a file that recompute can check",
-                          run_export);
+  const Command exporting(program, kAuditors, "export", "Write one epoch as a file that recompute can check", exports);
   add_log_options(exporting);
   exporting.option("--out", exporting.options->out, "FILE", "Where to write it")->required();
 }

@@ -13,6 +13,7 @@
 #include "cli/auditors/commands.h"
 #include "cli/auditors/study.h"
 #include "cli/common/command.h"
+#include "cli/common/program.h"
 #include "explain/words.h"
 #include "files/csv_writer.h"
 #include "files/whole_file.h"
@@ -50,6 +51,7 @@ StudyState state_of(const StudyOptions& options) {
 }
 
 StudyEpoch study_epoch_of(const StudyOptions& options) {
+  need_rules(options.rules);
   const bool is_scheduled = !options.any_pairs && options.trusted.empty();
   if (options.roster.empty() && options.trusted.empty()) throw Error("a study needs --roster or --trusted");
   if (is_scheduled && (options.beacon.empty() || options.state.empty())) {
@@ -169,8 +171,9 @@ CLI::Option* add_judging_options(CLI::App& command, StudyOptions& options) {
 
 // With the roster and beacon that `judge` last had, it is that epoch which is explained, and otherwise the next.
 Json explanation_in_study(const StudyOptions& options, const std::string& id) {
-  StudyEpoch epoch = study_epoch_of(options);
   const StudyState state = state_of(options);
+  if (state.after.last_epoch != Epoch{0}) need_rules(state.rules);
+  StudyEpoch epoch = study_epoch_of(options);
   const bool is_judged = state.last_name == epoch.name();
   epoch.open(is_judged ? state.before : state.after, is_judged ? state.rules : options.rules);
   const Account account = epoch.account_of(id);

@@ -24,18 +24,14 @@ struct InheritOptions {
 // Takes a damaged value for a missing one. No node may start on this folder again, so --recover is no advice here.
 class InheritedStore final : public Archive {
  public:
-  InheritedStore(const std::filesystem::path& folder, std::uint8_t format) try
-      : folder_(folder.string()), format_(format), store_(open_archive(folder, format)) {
+  explicit InheritedStore(const std::filesystem::path& folder) try
+      : folder_(folder.string()), store_(open_archive(folder)) {
     store_->get({Table::kHead});
   } catch (const Damaged&) {
     throw Error("{} is too damaged to be read", folder.string());
   }
 
-  std::optional<Bytes> get(const Key& key) const override try {
-    // Its openings stand for a whole epoch, and a verdict of format 1 cannot be made again.
-    if (format_ == format1::kFormat && key.table == Table::kOpenings) store_->get({Table::kVerdict, key.epoch});
-    return store_->get(key);
-  } catch (const Damaged&) {
+  std::optional<Bytes> get(const Key& key) const override try { return store_->get(key); } catch (const Damaged&) {
     if (damaged_.insert(key).second) {
       spdlog::warn("table {}, epoch {} of {} is damaged, and is left out: other folders must supply it",
                    static_cast<int>(key.table), own_number_of(key.epoch).value, folder_);
@@ -45,32 +41,24 @@ class InheritedStore final : public Archive {
 
  private:
   std::string folder_;
-  std::uint8_t format_;
   std::unique_ptr<Archive> store_;
   mutable std::set<Key> damaged_;
 };
 
-void inherit_from(const InheritOptions& options, const auto& old_network, const NetworkId& old_id,
-                  std::uint8_t format) {
+void run_inherit(const InheritOptions& options) {
+  log_to_standard_error();
+  const std::shared_ptr<const Network> old_network = read_genesis_file(options.genesis);
   const NodeConfig config = read_config(options.config);
   const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
-  const InheritedStore old(options.data, format);
-  check_network_of(old, options.data, old_id);
+  const InheritedStore old(options.data);
+  check_network_of(old, options.data, *old_network);
   const std::unique_ptr<Store> store = open_data_folder(config, *network, std::nullopt);
   if (!options.ending.empty()) {
     parse_option("--ending", [&] { inherit_ending(*store, *network, bytes_of(read_file(options.ending))); });
   }
   write_output(
-      fmt::format("copied {} epochs into {}\n", inherit(*store, *network, old, old_network), config.data.string()));
-  check_nothing_is_left_behind(*store, *network, old, old_network);
-}
-
-void run_inherit(const InheritOptions& options) {
-  log_to_standard_error();
-  if (const auto old = read_format1_genesis_file(options.genesis))
-    return inherit_from(options, *old, id_of(*old), format1::kFormat);
-  const std::shared_ptr<const Network> network = read_genesis_file(options.genesis);
-  inherit_from(options, *network, network->id, kFormatVersion);
+      fmt::format("copied {} epochs into {}\n", inherit(*store, *network, old, *old_network), config.data.string()));
+  check_nothing_is_left_behind(*store, *network, old, *old_network);
 }
 
 }  // namespace

@@ -9,7 +9,6 @@
 #include "config/node_files.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
-#include "frozen/format1_tools/door.h"
 #include "node/data_folder.h"
 #include "node/descriptors.h"
 #include "node/folder_owners.h"
@@ -35,8 +34,7 @@ struct RelaunchOptions {
 // Puts damage in other words, since no node may start on these folders again, with --recover or without.
 class OldStore final : public Archive {
  public:
-  OldStore(const std::string& folder, std::uint8_t format) try
-      : folder_(folder), store_(open_stopped_archive(folder, format)) {
+  explicit OldStore(const std::string& folder) try : folder_(folder), store_(open_stopped_archive(folder)) {
   } catch (const Damaged&) {
     throw Error("{} is too damaged to be read: leave it out", folder);
   }
@@ -50,21 +48,22 @@ class OldStore final : public Archive {
   std::unique_ptr<Archive> store_;
 };
 
-bool has_lost_commits(const std::string& folder, std::uint8_t format) try {
-  check_commits(folder, format);
-  return has_note_of_doubt(folder) || (format == kFormatVersion && was_rolled_back(folder));
+bool has_lost_commits(const std::string& folder) try {
+  check_commits(folder);
+  return has_note_of_doubt(folder) || was_rolled_back(folder);
 } catch (const Damaged&) {
   return true;
 }
 
 struct SalvagedNetwork {
-  Genesis settings;  // In today's format.
+  Genesis settings;
   Salvage found;
   std::optional<Predecessor> ending;
 };
 
 // A network that decided nothing passes on the ending of the one before it.
-SalvagedNetwork with_ending(Genesis settings, Salvage found, const std::list<OldStore>& stores, const auto& network) {
+SalvagedNetwork with_ending(Genesis settings, Salvage found, const std::list<OldStore>& stores,
+                            const Network& network) {
   std::optional<Predecessor> ending;
   for (const OldStore& store : stores) {
     if (ending || !found.last_block) break;
@@ -80,23 +79,19 @@ SalvagedNetwork with_ending(Genesis settings, Salvage found, const std::list<Old
 }
 
 SalvagedNetwork salvage_folders(const RelaunchOptions& options, const Directory& directory) {
-  const auto old = read_format1_genesis_file(options.genesis);
-  const std::shared_ptr<const Network> network = old ? nullptr : read_genesis_file(options.genesis);
-  const std::uint8_t format = old ? format1::kFormat : kFormatVersion;
+  const std::shared_ptr<const Network> network = read_genesis_file(options.genesis);
   allow_many_descriptors();
   std::list<OldStore> stores;
   std::vector<OldFolder> folders;
   for (const std::string& folder : options.data) {
-    check_network_of(stores.emplace_back(folder, format), folder, old ? id_of(*old) : network->id);
-    folders.push_back({folder, &stores.back(), has_lost_commits(folder, format)});
-    if (!old) folders.back().owners = owners_of_folder(folder, network->id);
+    check_network_of(stores.emplace_back(folder), folder, network->id);
+    folders.push_back({folder, &stores.back(), has_lost_commits(folder)});
+    folders.back().owners = owners_of_folder(folder, network->id);
   }
   SalvageOptions terms{.directory = &directory, .tell = [](const std::string& line) { tell("{}", line); }};
   if (options.accept_loss_from) terms.accept_loss_from = Epoch{*options.accept_loss_from};
   if (options.accept_loss_through) terms.accept_loss_through = Epoch{*options.accept_loss_through};
-  terms.survey = std::bind_front(survey_network, options.survey,
-                                 old ? format1::seal_format() : SealFormat::of<Handover>(), std::cref(directory));
-  if (old) return with_ending(format1::next_genesis(*old), format1::salvage(*old, folders, terms), stores, *old);
+  terms.survey = std::bind_front(survey_network, options.survey, SealFormat::of<Handover>(), std::cref(directory));
   return with_ending(network->genesis, salvage(network, folders, terms), stores, *network);
 }
 
@@ -143,8 +138,7 @@ void run_relaunch(const RelaunchOptions& options) {
 
 void add_relaunch_command(CLI::App& program) {
   const auto options = std::make_shared<RelaunchOptions>();
-  CLI::App& command = *program.add_subcommand(
-      "relaunch", "Make a new genesis from a network that is stopped for good, or is of format 1");
+  CLI::App& command = *program.add_subcommand("relaunch", "Make a new genesis from a network that is stopped for good");
   command.group(program.get_subcommand("genesis")->get_group());
   command.add_option("--genesis", options->genesis, "The old network's genesis file")->required()->type_name("FILE");
   command.add_option("--data", options->data, "The data folders of stopped members")->required()->type_name("DIR");

@@ -56,8 +56,7 @@ class Doctor {
     if (running_ && !config_.relays.empty()) check("probes", [&] { return probes(); });
     if (running_ && network_) check("queue", [&] { return queue(); });
     if (network_) check("peers", [&] { return peers(); });
-    const bool is_behind = network_ && SystemClock().now().wall > state_.closes_at + network_->genesis.epoch_length;
-    return failures_ + check_relays({config_, directory_, state_.roster, running_, state_.rules, is_behind});
+    return failures_ + check_relays({config_, directory_, state_.roster, running_});
   }
 
  private:
@@ -114,6 +113,7 @@ class Doctor {
     }
     const std::unique_ptr<Archive> archive = open_archive(config_.data);
     check_network_of(*archive, config_.data, *network_);
+    refuse_retired_folder(config_.data, *network_);
     std::uintmax_t size = 0;
     for (const auto& file : std::filesystem::directory_iterator(config_.data)) {
       size += file.is_regular_file() ? file.file_size() : 0;
@@ -234,7 +234,7 @@ class Doctor {
       return "recent blocks had room for more changes";
     }
     const std::uint32_t least = network_->genesis.most_changes;
-    const std::size_t most = state_.has_old_form() ? least : ChangeQuota::of(least, state_.roster.size()).of_joins;
+    const std::size_t most = ChangeQuota::of(least, state_.roster.size()).of_joins;
     throw Doubt(
         "{} joins or other changes are waiting, and the network takes about {} an epoch. Keep the "
         "node running: `status` fails for a relay until its turn comes",

@@ -88,10 +88,6 @@ class RelayChecks {
 
   Result claim(const RelayConfig& relay) const {
     if (const auto problem = claim_problem(relay.description.claim)) return result(Mark::kFail, "{}", *problem);
-    if (facts_.rules == RuleVersion{1} && !in_pinned_map(relay.description.claim)) {
-      return result(facts_.is_behind ? Mark::kWarn : Mark::kFail,
-                    "the point is on an island that the map lacks until the network moves to version 2");
-    }
     if (!facts_.running || runs_elsewhere(relay)) return result(Mark::kOk, "the point is in its country");
     const Json* hosted = as_running(relay);
     if (hosted == nullptr) return result(Mark::kFail, "the node is running with other settings for it. Restart it");

@@ -16,8 +16,6 @@ struct RelayFacts {
   const std::optional<Directory>& directory;
   const Roster& roster;  // The newest that is known here.
   const std::optional<LocalNode>& running;
-  RuleVersion rules;
-  bool is_behind;  // The network may have moved to other rules since.
 };
 
 // Prints one result for all the relays that share it. Returns how many are failures.

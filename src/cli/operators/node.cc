@@ -15,6 +15,7 @@
 #include "node/directory_thread.h"
 #include "node/logging.h"
 #include "node/signals.h"
+#include "protocol/resumption.h"
 #include "protocol/sync/checkpoint.h"
 #include "store/folder.h"
 #include "store/sqlite_store.h"
@@ -41,6 +42,7 @@ Environment trusted_environment(const NodeConfig& config, std::optional<Origin> 
   const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
   const Genesis& genesis = network->genesis;
   // Before --new is used up.
+  if (!store_exists(config.data)) refuse_retired_genesis(genesis, now);
   if (origin == Origin::kNew) refuse_old_trust(genesis, {.closes_at = genesis.first_close}, config.checkpoint, now);
   Environment environment = system_environment(config, origin, network);
   const Epoch epoch = environment.store->load_required<Head>(Table::kHead, {}, "head").epoch;

@@ -1,1 +1,1 @@
-driftway_library(protocol_common driftway_format1)
+driftway_library(protocol_common driftway_log)

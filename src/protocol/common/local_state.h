@@ -20,7 +20,7 @@ struct LocalState {
   std::shared_ptr<const Directory> directory;
   Head head;
   std::function<Digest()> fresh_entropy;
-  std::optional<HeldTickets> tickets;  // Empty until the network's rules have them.
+  HeldTickets tickets;
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
   Epoch caught_up_in;                        // The last time.
@@ -31,17 +31,6 @@ struct LocalState {
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
 
   bool may_vote_for(const PublicKey& key) const { return std::ranges::binary_search(head.hosted.value(), key); }
-  Digest enrolment_salt() const { return tickets ? fresh_entropy() : quarantine.nonce; }
-
-  // The rest is for past/quarantine.
-  QuarantinedKeys quarantine;
-  std::vector<QuarantinedKeys> earlier_quarantines;  // Each with the keys that have been in ever since.
-  std::vector<PublicKey> suspended_keys;             // In it only because the folder may be a copy.
-  std::optional<Epoch> asked_for_release_in;   // An epoch that it skipped, whose block may hold its nonce or enrolment.
-  bool awaits_release = false;                 // That block is on its way.
-  std::map<PublicKey, Addresses> enrolled_at;  // The node's free keys, in the last epoch that it entered.
-  std::vector<Part> requests_before_skip;      // The changes that it signed in the epoch that it is leaving so.
-  Epoch last_measured;                         // No later report by a key outside quarantine was made on this node.
 };
 
 }  // namespace driftway

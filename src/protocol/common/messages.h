@@ -1,8 +1,8 @@
 // All that nodes say to each other. Everything that matters is signed, so links are neither encrypted nor trusted.
 #pragma once
 
-#include "frozen/format1/door.h"
 #include "log/earlier_logs.h"
+#include "log/term.h"
 #include "protocol/common/epoch_set.h"
 #include "protocol/events.h"
 #include "protocol/view.h"
@@ -20,11 +20,9 @@ struct Hello {
   std::uint64_t session = 0;          // Drawn when the node starts.
   std::optional<PublicKey> identity;  // The key that the sender proves when it dials.
 
-  // A challenge begins with this, or release 0.3.0 sends no ProveKeys. A node closes a link that brings it a message or
-  // a field that it does not know.
-  static constexpr std::array<std::uint8_t, 8> kProvesKeys{'k', 'e', 'y', 's', ' ', 'v', '1', 0};
-  // And goes on with this if it takes GetPieceTags and the later kinds, which release 0.3.0 does not.
-  static constexpr std::array<std::uint8_t, 6> kTakesPieces{'p', 'i', 'e', 'c', 'e', 's'};
+  // A challenge begins with this, or release 0.4.0 sends no pieces and no short forms. A node closes a link that brings
+  // it a message or a field that it does not know.
+  static constexpr std::string_view kChallengeStart{"keys v1\0pieces", 14};
 };
 
 // Names the endpoint that was dialled, so that whoever answers there cannot pass the proof on to a third node.
@@ -178,18 +176,17 @@ struct Subscribe {
   static constexpr std::size_t kMostListBytes = 64'000;
 };
 
-// A block is sent as an outline, and then as the parts that the receiver does not already hold.
+// A block is sent as an outline, and then as the pieces that the receiver cannot make of what it holds.
 struct GetOutline {
   Epoch epoch;
   Digest block;
-  bool tagged = false;
+  std::uint8_t unused = 0;
 };
 struct Outline {
   Header header;
   BySection<Bitmap> slots;
-  std::vector<std::uint64_t> tags;  // If asked for: one for each part, to tell two parts for one slot apart.
+  std::uint8_t unused = 0;
 
-  static constexpr std::size_t kMostTags = 102'400;  // To fit a message. A part without one is fetched.
   static Outline of(const Block& block) {
     Outline outline{block.header};
     for (const Section section : kSections) outline.slots[section] = slots_of(block.body[section]);
@@ -202,12 +199,7 @@ struct ShortOutline {
   Outline outline;
   Seat leader;
 };
-struct GetParts {
-  Epoch epoch;
-  Digest block;
-  BySection<Bitmap> slots;
-};
-struct Parts {
+struct Parts {  // A block's lists, for a subscriber.
   Digest block;
   Body page;
 };
@@ -287,10 +279,6 @@ struct Handovers {
   std::vector<Handover> handovers;
   std::optional<Decision> recent;  // Once the handovers reach its committee.
 };
-struct Format1Handovers {  // In its place, for an earlier log of that format.
-  Generation generation = 0;
-  std::vector<format1::EncodedHandover> handovers;
-};
 struct GetState {
   Epoch epoch;
   std::uint32_t page = 0;
@@ -328,15 +316,17 @@ struct Unavailable {
   Epoch epoch;
 };
 
-using Message =
-    std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, GetParts,
-                 Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
-                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Format1Handovers,
-                 GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists, ShortOutline>;
+// Keeps the number of a kind that no node sends any more.
+template <int kNumber>
+struct Retired {
+  void write(Writer& /*writer*/) const {}
+  static Retired read(Reader& /*reader*/) { throw Invalid("the message is of a release before 0.4.0"); }
+};
 
-// Salted with the block's hash, so that nobody can prepare two parts with one tag.
-inline std::uint64_t part_tag(const Digest& block, const Part& part) {
-  return Reader(hash_of("tag", block, part.bytes).bytes).get<std::uint64_t>();
-}
+using Message =
+    std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, Retired<10>,
+                 Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
+                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Retired<27>,
+                 GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists, ShortOutline>;
 
 }  // namespace driftway

@@ -35,13 +35,20 @@ bool had_a_seat_throughout(const Archive& archive, const PublicKey& key, const C
 
 }  // namespace
 
+HeldTickets load_tickets(const Archive& archive, const Head& head) {
+  if (auto stored = archive.load<HeldTickets>(Table::kTickets)) return std::move(*stored);
+  HeldTickets blanks;
+  for (const PublicKey& key : head.hosted.value_or(std::vector<PublicKey>{})) blanks.push_back({key, kBlankTicket});
+  return blanks;
+}
+
 void store_tickets(const LocalState& local, Outbox& outbox) {
-  outbox.store(write_of(Table::kTickets, {}, local.tickets.value()));
+  outbox.store(write_of(Table::kTickets, {}, local.tickets));
   outbox.store(write_of(Table::kHead, {}, local.head));
 }
 
 Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspended) {
-  auto tickets = archive.load<HeldTickets>(Table::kTickets).value();
+  auto tickets = load_tickets(archive, head);
   for (HeldTicket& held : tickets) held.is_suspended = is_suspended;
   const auto state = archive.load_required<State>(Table::kState, head.epoch, "state");
   head.hosted = keys_that_may_vote(tickets, named_for(tickets, state));
@@ -49,7 +56,7 @@ Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspende
 }
 
 void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state) {
-  HeldTickets& tickets = local.tickets.value();
+  HeldTickets& tickets = local.tickets;
   const std::map<PublicKey, Ticket> named = named_for(tickets, state);
   const std::size_t forgotten = std::erase_if(
       tickets, [&](const HeldTicket& held) { return held.drawn_in != state.epoch && !is_named(held, named); });
@@ -59,18 +66,18 @@ void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state) {
 
 void hold_tickets(LocalState& local, Outbox& outbox, const std::map<PublicKey, Ticket>& drawn) {
   if (drawn.empty()) return;
-  for (const auto& [key, ticket] : drawn) local.tickets.value().push_back({key, ticket, local.head.epoch});
-  outbox.store(write_of(Table::kTickets, {}, *local.tickets));
+  for (const auto& [key, ticket] : drawn) local.tickets.push_back({key, ticket, local.head.epoch});
+  outbox.store(write_of(Table::kTickets, {}, local.tickets));
 }
 
 void suspend_tickets(LocalState& local, Outbox& outbox, const std::set<PublicKey>& keys) {
-  for (HeldTicket& held : local.tickets.value()) held.is_suspended |= keys.contains(held.key);
+  for (HeldTicket& held : local.tickets) held.is_suspended |= keys.contains(held.key);
   std::erase_if(local.head.hosted.value(), [&](const PublicKey& key) { return keys.contains(key); });
   store_tickets(local, outbox);
 }
 
 void erase_tickets(LocalState& local, Outbox& outbox) {
-  local.tickets.emplace();
+  local.tickets.clear();
   local.head.hosted.emplace();
   local.head.quarantine.reset();
   store_tickets(local, outbox);
@@ -80,8 +87,8 @@ void erase_tickets(LocalState& local, Outbox& outbox) {
 void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& left, const State& next) {
   if (next.epoch <= local.last_attended + 1) return;
   std::map<PublicKey, Epoch> drawn_in;
-  const std::map<PublicKey, Ticket> named = named_for(local.tickets.value(), next);
-  for (const HeldTicket& held : *local.tickets) {
+  const std::map<PublicKey, Ticket> named = named_for(local.tickets, next);
+  for (const HeldTicket& held : local.tickets) {
     if (!held.is_suspended && is_named(held, named)) drawn_in[held.key] = held.drawn_in;
   }
   std::set<PublicKey> outdated;

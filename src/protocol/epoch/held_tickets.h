@@ -16,7 +16,10 @@
 
 namespace driftway {
 
-// Before a start, on a store that has tickets. Only the operator's word that the folder is no copy ends a suspension.
+// A store on which no node has run holds the blank ticket of each key in Head::hosted.
+HeldTickets load_tickets(const Archive& archive, const Head& head);
+
+// Before a start. Only the operator's word that the folder is no copy ends a suspension.
 Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspended);
 
 void store_tickets(const LocalState& local, Outbox& outbox);  // With the head.

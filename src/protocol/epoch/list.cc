@@ -19,8 +19,7 @@ List make_list(const Context& context, const LocalState& local, const Pool& pool
             .reports = pool.held({Kind::kReport}),
             .directory_size = static_cast<std::uint32_t>(directory.by_id.size()),
             .previous_was_late = previous_was_late(context, local.archive),
-            .nonces = pool.held({Kind::kNonce}),
-            .has_short_tags = context.has_short_tags()};
+            .nonces = pool.held({Kind::kNonce})};
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
     if (directory.lists(roster[relay].entry)) list.listed.add(relay);
   }

@@ -2,7 +2,6 @@
 
 #include "protocol/common/items.h"
 #include "protocol/epoch/list.h"
-#include "protocol/epoch/ticket_guard.h"
 
 namespace driftway {
 namespace {
@@ -31,8 +30,7 @@ std::string shortfall_of(const Context& context, const Body& body) {
 
 }  // namespace
 
-OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context,
-                     const OldEpochParts& old)
+OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context)
     : local_(local),
       outbox_(outbox),
       peers_(peers),
@@ -44,17 +42,16 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       subscriptions_(outbox, peers, context_->epoch()),
       publisher_(*context_, roles_, pool_, journal_, gossip_),
       cutoff_(*context_, roles_, outbox, peers, pool_, local.archive),
-      guard_(make_guard(*old.guard)),
-      changes_(context_->has_old_form() ? old.changes(*context_, local, outbox, pool_, publisher_)
-                                        : std::make_unique<RosterChanges>(*context_, local, outbox, pool_, publisher_)),
+      guard_(*context_, roles_, local, outbox, pool_, cutoff_, publisher_, peers.roll_call()),
+      changes_(*context_, local, outbox, pool_, publisher_),
       change_supply_(*context_, outbox, peers, pool_, gossip_),
       reporter_(*context_, roles_, outbox, peers, pool_, journal_, gossip_, publisher_, cutoff_),
       dealer_(context_, roles_, local, outbox, pool_, publisher_, cutoff_),
       candidates_(context_, outbox, peers, pool_, journal_, dealer_.valid()),
       view_timer_(*context_, roles_, outbox, peers, pool_, candidates_),
-      proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, *changes_, change_supply_, candidates_,
+      proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, changes_, change_supply_, candidates_,
                 dealer_.valid()),
-      voter_(*context_, outbox, pool_, journal_, publisher_, *guard_, candidates_, view_timer_, proposer_, *changes_),
+      voter_(*context_, outbox, pool_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_),
       speculation_(context_, roles_, local, outbox, pool_, journal_, cutoff_, dealer_.valid()),
       sealer_(context_, roles_, outbox, peers, publisher_, subscriptions_),
       decision_requests_(outbox, peers) {
@@ -65,13 +62,6 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
     candidates_.restore(local.archive.load<Block>(Table::kBlock, context_->epoch()).value());
     finalization_ = finalization_of(*decision);
   }
-}
-
-std::unique_ptr<VoteGuard> OpenEpoch::make_guard(MakeVoteGuard& old_guard) {
-  if (local_.tickets)
-    return std::make_unique<TicketGuard>(*context_, roles_, local_, outbox_, pool_, cutoff_, publisher_,
-                                         peers_.roll_call());
-  return old_guard(*context_, roles_, local_, outbox_, pool_, gossip_, publisher_);
 }
 
 Progress OpenEpoch::progress() const {
@@ -90,11 +80,11 @@ void OpenEpoch::describe(NodeView& view) const {
   view.view = voter_.view();
   view.leader = context_->leader(voter_.view());
   for (const auto& [seat, key] : roles_.seats) view.seats.push_back(seat);
-  view.abstains_because = guard_->reason_to_abstain();
+  view.abstains_because = guard_.reason_to_abstain();
   view.voting = roles_.is_member() && view.abstains_because.empty();
   view.waits_because = reason_to_wait();
   view.incomplete_because = local_.incomplete_because;
-  view.leaving = changes_->describe_leaving();
+  view.leaving = changes_.describe_leaving();
   view.enrolled_relays = roles_.relays.size();
   view.reports_held = pool_.held({Kind::kReport}).count();
 }
@@ -103,7 +93,7 @@ std::string OpenEpoch::reason_to_wait() const {
   const bool may_be_behind =
       !local_.caught_up_at && (peers_.all().empty() || peers_.newest_heard() > context_->epoch());
   if (stage_ != Stage::kClosed || may_be_behind) return {};
-  std::string pause = guard_->reason_to_pause();
+  std::string pause = guard_.reason_to_pause();
   const std::size_t listed = pool_.held({Kind::kList}).count();
   if (!pause.empty() || !local_.caught_up_at || !roles_.is_member() || listed >= context_->thresholds.quorum())
     return pause;
@@ -171,18 +161,17 @@ void OpenEpoch::offer_listed_reports(LinkId link, const Part& list) {
 
 void OpenEpoch::on_items(LinkId link, const Items& items) {
   const Topic topic = items.topic;
-  if (follows_votes() && guard_->takes(items)) return;
   if (!takes_topic(progress(), topic)) return;
   for (const Part& item : items.parts) {
     if (topic.kind == Kind::kChange) change_supply_.offer(item);
     if (pool_.held(topic).has(item.slot)) continue;
     if (topic.kind == Kind::kProposal && View{item.slot} > voter_.view() + 1) continue;
-    if (topic.kind == Kind::kChange && !changes_->backs(item)) {
-      changes_->set_aside(link, peers_.all().at(link).is_guest(), item);
+    if (topic.kind == Kind::kChange && !changes_.backs(item)) {
+      changes_.set_aside(link, peers_.all().at(link).is_guest(), item);
       continue;
     }
     check_item(*context_, topic, item);
-    guard_->check_new_item(topic, item.slot);
+    guard_.check_new_item(topic, item.slot);
     if (topic.kind == Kind::kReport) note_unknown_part(Section::kReports, item.slot);
     if (topic.kind == Kind::kNonce) note_unknown_part(Section::kNonces, item.slot);
     pool_.add(topic, item);
@@ -202,7 +191,7 @@ void OpenEpoch::on_expanded(const std::vector<Part>& lists) {
 
 void OpenEpoch::note_unknown_part(Section section, std::uint32_t slot) {
   const std::optional<RelayIndex> relay =
-      section == Section::kReports ? RelayIndex{slot} : context_->relay_with(signer_of_nonce(*context_, slot));
+      section == Section::kReports ? RelayIndex{slot} : context_->relay_with(signer_of_ticket(*context_, slot));
   if (relay) local_.key_watch.on_unknown_part(*context_, roles_, *relay);
 }
 
@@ -275,31 +264,28 @@ void OpenEpoch::advance_until_decided() {
   decision_requests_.advance(peers_.that_reached(epoch, Stage::kDecided), {},
                              [&](PeerRequest& request) { request.ask(GetDecision{epoch}); });
 
-  guard_->advance();
+  guard_.advance();
   cutoff_.advance();
   if (local_.caught_up_at && !std::exchange(changes_requested_, true)) {
-    changes_->publish_requests();
-    changes_->take_up([this](const Part& change) { return changes_->backs(change); });
+    changes_.publish_requests();
+    changes_.take_up([this](const Part& change) { return changes_.backs(change); });
   }
 
-  changes_->note_timely_by(cutoff_.expected_close() - outbox_.timeouts.report_slack);
-
   // A fast clock may have been put right since, but a list cannot be taken back.
-  const bool has_listed = !(guard_->free_seats() & pool_.held({Kind::kList})).empty();
+  const bool has_listed = !(guard_.free_seats() & pool_.held({Kind::kList})).empty();
   stage_ = cutoff_.has_closed() || has_listed ? Stage::kClosed : Stage::kOpen;
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
   if (stage_ == Stage::kClosed && !roles_.is_member()) subscriptions_.subscribe();
   reporter_.advance(local_.caught_up_at && local_.caught_up_in < epoch);
-  if (reporter_.has_planned()) local_.last_measured = epoch;
   dealer_.advance(stage_ == Stage::kClosed, gossip_.dealings_on_their_way());
-  const Bitmap unlisted = guard_->acting_seats() - pool_.held({Kind::kList});
+  const Bitmap unlisted = guard_.acting_seats() - pool_.held({Kind::kList});
   if (stage_ == Stage::kClosed && !unlisted.empty() && cutoff_.is_confirmed() &&
       outbox_.due(std::max(cutoff_.opened_at(), *local_.caught_up_at) + outbox_.timeouts.settle)) {
     publish_lists(unlisted);
     outbox_.note_step("listed");
   }
   if (follows_votes()) voter_.advance();
-  if (follows_votes() && !guard_->votes()) {  // Others may be able to get the block only through this node.
+  if (follows_votes() && !guard_.votes()) {  // Others may be able to get the block only through this node.
     candidates_.pursue(voter_.consensus().wanted_blocks(), context_->leader(voter_.view()));
   }
   if (!follows_votes()) candidates_.pursue_pushed();
@@ -313,8 +299,8 @@ void OpenEpoch::advance_until_decided() {
 
 void OpenEpoch::publish_lists(const Bitmap& seats) {
   List list = make_list(*context_, local_, pool_, cutoff_.time_to_state());
-  const Bitmap named = changes_->name_in(list);
-  list.listed |= changes_->relays_queued_for_one_address(named);
+  const Bitmap named = changes_.name_in(list);
+  list.listed |= changes_.relays_queued_for_one_address(named);
   journal_.keep_pooled(Section::kChanges, named);
   // If the epoch was open in time for others, f + 1 of them are in any quorum of lists, and name its timely reports.
   if (cutoff_.opened_too_late() && !reporter_.others_are_reporting()) list.reports = {};
@@ -334,8 +320,8 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
       note_unknown_part(section, slot);
     }
   }
-  guard_->check_final_parts(block->body, pooled);
-  guard_->check_certificate(finalization, voter_.consensus());
+  guard_.check_final_parts(block->body, pooled);
+  guard_.check_certificate(finalization, voter_.consensus());
   const Decision decision{block->header, finalization.vote.view, finalization.certificate};
   outbox_.note_step("decided");
   subscriptions_.publish(decision, *block);
@@ -357,7 +343,7 @@ void OpenEpoch::commit_seal() {
   const Epoch epoch = statement.epoch;
   head.epoch = epoch + 1;
   if (statement.complete) head.last_complete = epoch;
-  guard_->on_sealed(*final_block_, outcome.next);
+  guard_.on_sealed(*final_block_, outcome.next);
 
   outbox_.store(write_of(Table::kSeal, epoch, sealer_.seal()));
   outbox_.store(write_of(Table::kOpenings, epoch, sealer_.openings()));
@@ -372,7 +358,7 @@ void OpenEpoch::commit_seal() {
 
   local_.incomplete_because = statement.complete ? "" : shortfall_of(*context_, final_block_->body);
   reporter_.report_fates(slots_of(final_block_->body[Section::kReports]));
-  changes_->carry_over(final_block_->body);
+  changes_.carry_over(final_block_->body);
   outbox_.count("epochs_sealed");
   outbox_.notice(fmt::format("epoch {}: sealed {} ms after its close, {}", epoch.value,
                              (outbox_.now.wall - statement.closed_at).count(),

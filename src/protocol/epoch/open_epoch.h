@@ -8,18 +8,11 @@
 
 namespace driftway {
 
-// What stands in for today's parts under versions 1 and 2 of the rules.
-struct OldEpochParts {
-  MakeVoteGuard* guard;
-  MakeRosterChanges* changes;
-};
-
 // One epoch's life on one node, from its schedule to its seal. A node that is catching up goes through the same steps,
 // and merely finds that its peers already have every answer.
 class OpenEpoch {
  public:
-  OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context,
-            const OldEpochParts& old);
+  OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context);
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void on_results(const ProbeResults& results);
@@ -28,10 +21,6 @@ class OpenEpoch {
   void submit(const Part& report);  // Throws Invalid.
   void advance();
   void abandon(const Context& later);  // Which is known to be final.
-
-  // By the final block of an earlier epoch, which the node has skipped.
-  bool may_free_keys() const { return stage_ < Stage::kDecided; }
-  void free_keys_by(const State& its_state, const Block& block) { guard_->free_keys_by(its_state, block); }
 
   const Context& context() const { return *context_; }
   void describe(NodeView& view) const;  // Fills in what only the open epoch knows.
@@ -46,7 +35,6 @@ class OpenEpoch {
 
  private:
   bool follows_votes() const { return roles_.is_member() || peers_.uses_go_betweens(); }
-  std::unique_ptr<VoteGuard> make_guard(MakeVoteGuard& old_guard);
   void note_unknown_part(Section section, std::uint32_t slot);
   void on_items(LinkId link, const Items& items);
   void on_expanded(const std::vector<Part>& lists);
@@ -73,8 +61,8 @@ class OpenEpoch {
   Subscriptions subscriptions_;
   Publisher publisher_;
   Cutoff cutoff_;
-  const std::unique_ptr<VoteGuard> guard_;
-  const std::unique_ptr<RosterChanges> changes_;
+  TicketGuard guard_;
+  RosterChanges changes_;
   ChangeSupply change_supply_;
   Reporter reporter_;
   Dealer dealer_;

@@ -20,7 +20,7 @@ bool lacks_any_of(const Pool& pool, const Naming& named) {
 
 }  // namespace
 
-void Proposer::propose(const Consensus& consensus, SteadyTime view_began, const Bitmap& forgetful) {
+void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
   const View view = consensus.view();
   const auto leader = roles_.seats.find(context_.leader(view));
   if (leader == roles_.seats.end() || pool_.held(kProposals).has(view.value)) return;
@@ -31,7 +31,7 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began, const 
   const bool has_waited = outbox_.due(view_began + outbox_.timeouts.leaders_patience);
   if (block) {
     if (!candidates_.find(*block) || !has_waited) return;
-  } else if (std::optional<Block> made = block_from_pool(view, has_waited, forgetful)) {
+  } else if (std::optional<Block> made = block_from_pool(view, has_waited)) {
     block = candidates_.hold(std::move(*made));
   } else {
     propose_at_ = outbox_.now.steady + kBetweenTriesToPropose;
@@ -44,20 +44,12 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began, const 
                      {publisher_.sign(*leader->second, Purpose::kProposal, view.value, Proposal{view, *block})});
 }
 
-// The fullest lists refuse the fewest reports. A seat whose list has outlived its disk signs another, or the lists of
-// a few such seats could demand a report that nobody has.
-std::vector<Part> Proposer::fullest_quorum_of_lists(View view, const Bitmap& forgetful) const {
+// The fullest lists refuse the fewest reports.
+std::vector<Part> Proposer::fullest_quorum_of_lists(View view) const {
   std::multimap<std::tuple<bool, std::size_t, std::size_t>, Part, std::greater<>> by_reports;
   for (Part& part : pool_.copy({Kind::kList}, pool_.held({Kind::kList}))) {
-    const std::uint32_t seat = part.slot;
-    auto list = body_of<List>(part.bytes);
-    bool is_usable = view < kGivesUpOnMissingFrom || !lacks_any_of(pool_, list);
-    if (!is_usable && forgetful.has(seat)) {
-      list.reports = list.reports & pool_.held({Kind::kReport});
-      list.nonces = list.nonces & pool_.held({Kind::kNonce});
-      part = publisher_.sign(*roles_.seats.at({seat}), Purpose::kList, seat, list);
-      is_usable = true;
-    }
+    const auto list = body_of<List>(part.bytes);
+    const bool is_usable = view < kGivesUpOnMissingFrom || !lacks_any_of(pool_, list);
     const std::size_t lacking = view < kGivesUpOnMissingFrom ? 0 : change_supply_.lacking_of(list);
     by_reports.emplace(std::tuple(is_usable, SIZE_MAX - lacking, list.reports.count()), std::move(part));
   }
@@ -69,18 +61,17 @@ std::vector<Part> Proposer::fullest_quorum_of_lists(View view, const Bitmap& for
   return chosen;
 }
 
-std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed, const Bitmap& forgetful) {
+std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed) {
   if (pool_.held({Kind::kList}).count() < context_.thresholds.quorum() ||
       valid_dealings_.count() < context_.sharing.threshold) {
     return std::nullopt;
   }
   Body body;
-  body[Section::kLists] = fullest_quorum_of_lists(view, forgetful);
+  body[Section::kLists] = fullest_quorum_of_lists(view);
   const Inclusion inclusion = inclusion_of(context_, body[Section::kLists]);
   const Bitmap& held = pool_.held({Kind::kReport});
   changes_.take_up([&](const Part& change) { return inclusion.permits(context_, change); });
-  std::optional<std::vector<Part>> changes = changes_.leaders_pick(inclusion);
-  if (!changes) changes = change_supply_.gather(inclusion, body[Section::kLists]);
+  std::optional<std::vector<Part>> changes = change_supply_.gather(inclusion, body[Section::kLists]);
   if (!changes || lacks_any_of(pool_, inclusion)) return std::nullopt;
   // The first lists to come are the colluders', and those of members whose clocks are fast.
   if (!is_pressed && 100 * inclusion.reports.count() < kLeastPercentSaved * held.count()) return std::nullopt;

@@ -24,16 +24,15 @@ class Proposer {
         candidates_(candidates),
         valid_dealings_(valid_dealings) {}
 
-  // Does nothing unless one of the node's seats leads the view, and has yet to propose. `forgetful` are those of its
-  // seats that are in quarantine.
-  void propose(const Consensus& consensus, SteadyTime view_began, const Bitmap& forgetful);
+  // Does nothing unless one of the node's seats leads the view, and has yet to propose.
+  void propose(const Consensus& consensus, SteadyTime view_began);
 
  private:
   // The block that an honest leader makes of its pool. Empty while it lacks a list, a dealing, a report or a nonce that
   // it needs. Unless `is_pressed`, it is also empty while the lists so far would refuse many reports that the leader
   // holds.
-  std::optional<Block> block_from_pool(View view, bool is_pressed, const Bitmap& forgetful);
-  std::vector<Part> fullest_quorum_of_lists(View view, const Bitmap& forgetful) const;
+  std::optional<Block> block_from_pool(View view, bool is_pressed);
+  std::vector<Part> fullest_quorum_of_lists(View view) const;
 
   const Context& context_;
   const Roles& roles_;

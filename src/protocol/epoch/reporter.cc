@@ -1,7 +1,6 @@
 #include "protocol/epoch/reporter.h"
 
 #include "protocol/epoch/topics.h"
-#include "protocol/epoch/upgrade_signal.h"
 
 namespace driftway {
 namespace {
@@ -93,7 +92,6 @@ bool Reporter::has_every_report() const {
 
 ProbePlan Reporter::plan_of(SteadyTime starts, SteadyTime ends) const {
   ProbePlan plan{context_.network->id, context_.epoch(), starts, ends};
-  plan.marks_ipv4_only = context_.state.rules != RuleVersion{1};
   for (const auto& [relay, key] : roles_.relays) plan.tasks.push_back(task_of(context_, relay));
   return plan;
 }
@@ -129,32 +127,11 @@ void Reporter::on_results(const ProbeResults& results) {
 // Colluders alone are too few to bring this about.
 bool Reporter::others_are_reporting() const { return 3 * pool_.held(kReports).count() > context_.state.roster.size(); }
 
-// A ticket that is merely slow would cost the network a term or a notice, so bad news is given twice as long.
-bool Reporter::may_sign() {
-  if (!signal_depends_on_other_reports(context_)) return true;
-  const Milliseconds slack = outbox_.timeouts.report_slack;
-  if (!outbox_.due(reports_due() + slack / 4)) return false;
-  if (!has_bad_news_) has_bad_news_ = must_put_new_rules_off(context_, pool_);
-  return !*has_bad_news_ || outbox_.due(reports_due() + slack / 2);
-}
-
 void Reporter::sign(const ProbeResults& results) {
-  if (!may_sign()) {
-    if (!unsigned_) unsigned_ = results;
-    return;
-  }
-  RuleVersion signal = context_.network->rules.newest();
-  if (must_put_new_rules_off(context_, pool_)) {
-    signal = context_.state.rules;
-    outbox_.warn(
-        fmt::format("epoch {}: putting the new rules off, since too many of the relays that have upgraded are dead. "
-                    "It takes more upgrades, or a directory without those relays.",
-                    results.epoch.value));
-  }
   std::vector<Part> reports;
   for (const auto& [relay, round_trips] : results.relays) {
     if (pool_.held(kReports).has(relay.value) || signed_.has(relay.value)) continue;
-    const Report report{results.epoch, relay, signal, round_trips, !context_.has_old_form()};
+    const Report report{results.epoch, relay, context_.network->rules.newest(), round_trips, true};
     reports.push_back(publisher_.sign(*roles_.relays.at(relay), Purpose::kReport, relay.value, report));
     signed_.add(relay.value);
     const Milliseconds wait(outbox_.random.below(outbox_.timeouts.report_release.count()));
@@ -177,7 +154,6 @@ void Reporter::advance(bool saw_the_epoch_begin) {
   }
   if (clock_is_too_fast_to_plan_by()) plan(end_of_ample_window());
   if (meagre_ && others_are_reporting()) sign(*std::exchange(meagre_, {}));
-  if (unsigned_ && may_sign()) sign(*std::exchange(unsigned_, {}));
   while (!unreleased_.empty() && outbox_.due(std::min(unreleased_.begin()->first, reports_due()))) {
     Part report = std::move(unreleased_.extract(unreleased_.begin()).mapped());
     watch({report.slot});

@@ -23,7 +23,6 @@ class Reporter {
   void on_results(const ProbeResults& results);
   void watch(RelayIndex relay);  // Its report has just entered the pool here.
   void advance(bool saw_the_epoch_begin);
-  bool has_planned() const { return planned_.has_value(); }
   bool others_are_reporting() const;  // Honest relays are among them.
 
   void report_fates(const Bitmap& saved, const Bitmap& unknown = {});  // To the operator.
@@ -34,7 +33,6 @@ class Reporter {
   SteadyTime probing_ends() const;
 
   SteadyTime end_of_ample_window() const;  // That is planned now.
-  bool may_sign();
   bool has_every_report() const;
   bool clock_is_too_fast_to_plan_by() const;
   void sign(const ProbeResults& results);
@@ -59,9 +57,7 @@ class Reporter {
     Milliseconds overtime{};
   };
   std::optional<Window> planned_;
-  std::optional<ProbeResults> meagre_;    // To fall back on, if there is no time for the second window.
-  std::optional<ProbeResults> unsigned_;  // While their signal depends on the others' reports.
-  std::optional<bool> has_bad_news_;      // At the first look at those.
+  std::optional<ProbeResults> meagre_;  // To fall back on, if there is no time for the second window.
   std::multimap<SteadyTime, Part> unreleased_;
   Bitmap signed_;
   Bitmap watched_;   // Released since the last check on progress.

@@ -104,7 +104,7 @@ void RosterChanges::publish_requests() {
                       relay.description.id, roster.size()));
       continue;
     }
-    const Enrolment enrolment = Enrolment::of(relay.key, wanted, local_.enrolment_salt());
+    const Enrolment enrolment = Enrolment::of(relay.key, wanted, local_.fresh_entropy());
     if (local_.directory->lists(enrolment.entry)) {
       const Scope scope = context_.scope(Purpose::kSuccession);
       request(relay.key, enrolment,
@@ -128,7 +128,7 @@ void RosterChanges::publish_requests() {
   for (auto& [slot, part] : by_slot) {
     const auto change = body_of<Change>(part.bytes);
     const auto* enrolment = std::get_if<Enrolment>(&change.request);
-    if (local_.tickets && enrolment != nullptr && !ticket_slot_of(context_, enrolment->entry.key)) {
+    if (enrolment != nullptr && !ticket_slot_of(context_, enrolment->entry.key)) {
       first_tickets.emplace(enrolment->entry.key, ticket_of(*enrolment));
     }
     parts.push_back(std::move(part));

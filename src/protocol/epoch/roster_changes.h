@@ -10,8 +10,6 @@ namespace driftway {
 class RosterChanges {
  public:
   RosterChanges(const Context& context, LocalState& local, Outbox& outbox, Pool& pool, Publisher& publisher);
-  RosterChanges(const RosterChanges&) = delete;
-  virtual ~RosterChanges() = default;
 
   void publish_requests();  // Those that are not in the pool yet.
 
@@ -23,7 +21,7 @@ class RosterChanges {
   void take_up(const std::function<bool(const Part&)>& is_backed);  // Moves those that are valid into the pool.
 
   // In this member's list. Returns the slots of the changes that it then vouches for.
-  virtual Bitmap name_in(List& list) const;
+  Bitmap name_in(List& list) const;
 
   // The relays that the directory has at one of their addresses, and that wait only for room in a block to give up or
   // replace the other. They count as listed: a provider's outage can queue more of them than many blocks hold.
@@ -35,33 +33,23 @@ class RosterChanges {
   // Carries the places of those that the final block left waiting into the next epoch.
   void carry_over(const Body& final_body);
 
-  // Only past/quarantine has these.
-  virtual std::optional<std::vector<Part>> leaders_pick(const Inclusion& /*inclusion*/) const { return std::nullopt; }
-  virtual void note_timely_by(SteadyTime /*time*/) {}
-  virtual bool is_unfair(const Block& /*block*/, View /*view*/) const { return false; }
-
- protected:
+ private:
   std::vector<const Part*> queued() const;  // The pool's changes, those that have waited longest first.
   Epoch waiting_since(const std::string& id) const;
-
-  const Context& context_;
-  LocalState& local_;
-  Outbox& outbox_;
-  Pool& pool_;
-
- private:
   Bitmap relays_to_name(const Bitmap& backed) const;
   Bitmap joins_to_name(const Bitmap& backed) const;
   std::string reason_to_keep(const HostedRelay& leaving) const;
   const SecretKey* predecessor_of(const HostedRelay& staying) const;
   bool has_successor(const HostedRelay& old) const;
 
+  const Context& context_;
+  LocalState& local_;
+  Outbox& outbox_;
+  Pool& pool_;
   Publisher& publisher_;
   const SteadyTime opened_at_;
   std::map<LinkId, std::vector<Part>> set_aside_;
   CommitteeKeys outgoing_;  // In a term's first epoch, those of the last term.
 };
-
-using MakeRosterChanges = std::unique_ptr<RosterChanges>(const Context&, LocalState&, Outbox&, Pool&, Publisher&);
 
 }  // namespace driftway

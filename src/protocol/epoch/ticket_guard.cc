@@ -1,7 +1,5 @@
 #include "protocol/epoch/ticket_guard.h"
 
-#include "protocol/epoch/upgrade_signal.h"
-
 namespace driftway {
 namespace {
 
@@ -22,13 +20,28 @@ Ticket echoing(Ticket named, Ticket random) { return {(named.value & kEchoedBits
 
 TicketGuard::TicketGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox,
                          const Pool& pool, const Cutoff& cutoff, Publisher& publisher, RollCall& roll_call)
-    : VoteGuard(context, roles, local, outbox),
+    : context_(context),
+      roles_(roles),
+      local_(local),
+      outbox_(outbox),
       pool_(pool),
       cutoff_(cutoff),
       publisher_(publisher),
       roll_call_(roll_call) {
   if (const std::optional<Bytes> stored = local.archive.get(kTicketMoves)) moves_ = decode<Moves>(*stored);
   if (moves_.epoch != context.epoch()) moves_ = {};
+  sort_seats();
+}
+
+void TicketGuard::sort_seats() {
+  free_ = held_back_ = {};
+  for (const auto& [seat, key] : roles_.seats) {
+    (local_.may_vote_for(key->public_key()) ? free_ : held_back_).add(seat.value);
+  }
+}
+
+Bitmap TicketGuard::acting_seats() const {
+  return context_.rules != nullptr && local_.caught_up_at && !awaits_twins_ ? free_ : Bitmap{};
 }
 
 void TicketGuard::advance() {
@@ -106,8 +119,7 @@ void TicketGuard::give_way(const Bitmap& seats) {
 }
 
 Ticket TicketGuard::named_for(const PublicKey& key) const {
-  const std::vector<Ticket>& named = context_.state.tickets;
-  return named.empty() ? kBlankTicket : named[ticket_slot_of(context_, key).value()];
+  return context_.state.tickets[ticket_slot_of(context_, key).value()];
 }
 
 bool TicketGuard::yields_to(const Part& ticket) const {
@@ -159,9 +171,8 @@ void TicketGuard::draw() {
     const std::uint32_t slot = ticket_slot_of(context_, key, *rank).value();
     if (filled.has(slot)) continue;
     Ticket ticket = with_rank(Reader(local_.fresh_entropy().bytes).get<Ticket>(), *rank);
-    // Not both, which would leave too few random bits.
     const bool is_new_here = !local_.may_vote_for(key) && !moves_.has_lost(key);
-    ticket = is_new_here ? echoing(named_for(key), ticket) : with_intent_to_signal(context_, ticket);
+    if (is_new_here) ticket = echoing(named_for(key), ticket);
     drawn.emplace(key, ticket);
     if (context_.epoch() < local_.caught_up_in + kEpochsToTellAnImage) local_.drawn_since_catching_up.insert(ticket);
     parts.push_back(publisher_.sign(relay.key, Purpose::kNonce, slot, ticket));
@@ -209,10 +220,33 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
   if (!moves.taken.empty() || !moves.lost.empty()) outbox_.store({kTicketMoves, encode(moves)});
 }
 
-void TicketGuard::hold_every_key_back() {
+void TicketGuard::on_forgotten_signature(std::string_view what) {
   erase_tickets(local_, outbox_);
   sort_seats();
   has_drawn_for_the_needy_ = false;
+  outbox_.count("forgotten_signatures");
+  outbox_.warn(
+      fmt::format("epoch {}: one of this node's keys signed {} that the node has no record of. Its disk was rolled "
+                  "back, or the key is in use elsewhere. It has stopped voting.",
+                  context_.epoch().value, what));
+}
+
+void TicketGuard::check_new_item(Topic topic, std::uint32_t slot) {
+  const bool is_own_promise = topic.kind == Kind::kProposal
+                                  ? free_.has(context_.leader({slot}).value)
+                                  : (topic.holds_votes() || topic.kind == Kind::kList) && free_.has(slot);
+  if (is_own_promise) on_forgotten_signature("a list, proposal or vote");
+}
+
+void TicketGuard::check_certificate(const CertifiedVote& certified, const Consensus& own) {
+  if (!(free_ & certified.certificate.seats).empty() && !own.has_cast(certified.vote.kind, certified.vote.view)) {
+    on_forgotten_signature("a vote");
+  }
+}
+
+void TicketGuard::check_final_parts(const Body& body, const BySection<Bitmap>& pooled) {
+  const Bitmap unknown = slots_of(body[Section::kLists]) - pooled[Section::kLists];
+  if (!(free_ & unknown).empty()) on_forgotten_signature("a list");
 }
 
 // A seat says so by drawing a replacement. A list of its own that names that shows that it has its ticket back.
@@ -246,9 +280,16 @@ std::string TicketGuard::reason_to_pause() const {
       heard, seats, quorum, lacking.count(), held_back_.empty() ? "" : ", its own among them");
 }
 
-std::string TicketGuard::why_seats_are_held_back() const {
-  return "wait until a block holds a new ticket. Should the log pause for want of them, it takes their old disks, "
-         "--never-restored if the folder is sound, or a relaunch";
+std::string TicketGuard::reason_to_abstain() const {
+  if (context_.is_retired()) return "it has yet to reach an epoch whose rules it runs";
+  if (context_.rules == nullptr) return "the network has moved to rules that this program does not know: upgrade it";
+  if (!held_back_.empty()) {
+    return fmt::format(
+        "{} of its {} seats may have lost votes, and wait until a block holds a new ticket. Should the log pause for "
+        "want of them, it takes their old disks, --never-restored if the folder is sound, or a relaunch",
+        held_back_.count(), roles_.seats.size());
+  }
+  return local_.caught_up_at ? "" : "it has not yet caught up with its peers";
 }
 
 }  // namespace driftway

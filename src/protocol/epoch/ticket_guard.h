@@ -1,13 +1,15 @@
 #pragma once
 
+#include "log/consensus.h"
 #include "protocol/epoch/cutoff.h"
 #include "protocol/epoch/held_tickets.h"
-#include "protocol/epoch/vote_guard.h"
+#include "protocol/epoch/publisher.h"
 #include "protocol/peers/roll_call.h"
 
 namespace driftway {
 
-// Draws the open epoch's tickets (held_tickets.h). A seat without the named one abstains, however many others do.
+// Draws the open epoch's tickets (held_tickets.h), and says which of the node's seats may sign. A seat with the named
+// ticket is *free*. One without it abstains, however many others do.
 //
 // A seat, or one of the next epoch, draws as late as is safe: an image of the disk can vote until a ticket that it
 // lacks is named. Another key's report outdates its images, so it draws then only if it has no report. Any key draws at
@@ -31,16 +33,29 @@ namespace driftway {
 //
 // When old disks end a pause, the other seats have long since listed, so a block is valid without those reclaims. But
 // it then needs the old disks' votes, and a store that has reclaimed a seat objects to a block that leaves any out.
-class TicketGuard final : public VoteGuard {
+class TicketGuard {
  public:
   TicketGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox, const Pool& pool,
               const Cutoff& cutoff, Publisher& publisher, RollCall& roll_call);
 
-  void advance() override;
-  Bitmap acting_seats() const override { return awaits_twins_ ? Bitmap{} : VoteGuard::acting_seats(); }
-  std::string reason_to_pause() const override;
-  bool objects_to(const Block& valid_block) override;
-  void on_sealed(const Block& block, const State& next) override;
+  // Signs what keeps the node's keys free, or frees them. It comes before the questions below in each step.
+  void advance();
+
+  const Bitmap& free_seats() const { return free_; }
+  Bitmap acting_seats() const;  // Those that may list, propose and vote now.
+  bool votes() const { return !acting_seats().empty(); }
+
+  std::string reason_to_abstain() const;  // Empty if all of the node's seats vote.
+  std::string reason_to_pause() const;    // Empty unless the epoch waits for seats that may have lost votes.
+
+  bool objects_to(const Block& valid_block);  // Whether it would cost seats their tickets.
+
+  // Each holds all the seats back if it shows a free one's signature on something that the node has no record of.
+  void check_new_item(Topic topic, std::uint32_t slot);  // From a peer, checked, and not in the pool.
+  void check_final_parts(const Body& body, const BySection<Bitmap>& pooled);
+  void check_certificate(const CertifiedVote& certified, const Consensus& own);
+
+  void on_sealed(const Block& block, const State& next);  // In the commit that moves the head.
 
  private:
   // A slot keeps its first ticket, so of the stores that could fill it, the one with the best right draws first.
@@ -60,8 +75,8 @@ class TicketGuard final : public VoteGuard {
     bool has_lost(const PublicKey& key) const { return std::ranges::binary_search(lost, key, {}, &Move::key); }
   };
 
-  void hold_every_key_back() override;
-  std::string why_seats_are_held_back() const override;
+  void sort_seats();  // By Head::hosted.
+  void on_forgotten_signature(std::string_view what);
   Turn turn_now() const;
   bool has_left_time_for_losers() const;
   bool may_be_an_image(const PublicKey& key) const;
@@ -74,10 +89,16 @@ class TicketGuard final : public VoteGuard {
   std::optional<TicketRank> rank_to_draw(const PublicKey& key, bool has_a_twin) const;
   Bitmap seats_without_tickets() const;
 
+  const Context& context_;
+  const Roles& roles_;
+  LocalState& local_;
+  Outbox& outbox_;
   const Pool& pool_;
   const Cutoff& cutoff_;
   Publisher& publisher_;
   RollCall& roll_call_;
+  Bitmap free_;
+  Bitmap held_back_;  // The node's other seats.
   Moves moves_;
   std::optional<SteadyTime> calling_since_;
   int calls_ = 0;

@@ -47,7 +47,7 @@ void Voter::advance() {
   if (!guard_.votes()) return;
   if (timer_.has_run_out(view())) consensus_.on_timeout();
   if (timer_.view_began() && guard_.acting_seats().has(context_.leader(view()).value))
-    proposer_.propose(consensus_, *timer_.view_began(), guard_.acting_seats() - guard_.free_seats());
+    proposer_.propose(consensus_, *timer_.view_began());
   for (const Digest& block : candidates_.held()) {
     if (!objects_to(block)) consensus_.on_block_held(block);
   }
@@ -60,7 +60,6 @@ void Voter::advance() {
   if (const Vote nullify{VoteKind::kNullify, view()}; consensus_.has_cast(nullify.kind, nullify.view)) {
     publisher_.publish_from(guard_.free_seats(), Topic::of(nullify), Purpose::kVote, nullify);
   }
-  copy_votes();
   candidates_.pursue(consensus_.wanted_blocks(), context_.leader(view()));
 }
 
@@ -79,29 +78,11 @@ bool Voter::objects_to(const Digest& hash) {
   const auto [found, is_new] = objected_in_.try_emplace(hash);
   if (is_new || found->second.value_or(view()) != view()) {
     const std::shared_ptr<const Block> block = candidates_.find(hash);
-    const bool objects = guard_.objects_to(*block) || changes_.is_unfair(*block, view());
+    const bool objects = guard_.objects_to(*block);
     found->second = objects ? std::optional(view()) : std::nullopt;
     if (is_new && objects) outbox_.count("unfair_blocks");
   }
   return found->second.has_value();
-}
-
-// Like any vote, a copy waits until its block and the certificate that it rests on are here, for a relaunch to find.
-void Voter::copy_votes() {
-  const Bitmap seats = guard_.copying_seats();
-  if (seats.empty()) return;
-  const Bitmap& notarized = pool_.held({Kind::kNotarization});
-  for (View past = oldest_view_kept(view()); past <= view(); past = past + 1) {
-    const bool has_begun =
-        past == View{0} || notarized.has(past.value - 1) || pool_.held({Kind::kNullification}).has(past.value - 1);
-    for (const VoteKind kind : {VoteKind::kNotarize, VoteKind::kNullify, VoteKind::kFinalize}) {
-      const Topic topic = Topic::of(Vote{kind, past});
-      if (!(kind == VoteKind::kFinalize ? notarized.has(past.value) : has_begun)) continue;
-      const std::optional<Vote> vote = guard_.vote_to_copy(topic);
-      if (!vote || (kind != VoteKind::kNullify && !candidates_.find(vote->block))) continue;
-      publisher_.publish_from(seats, topic, Purpose::kVote, *vote);
-    }
-  }
 }
 
 }  // namespace driftway

@@ -1,16 +1,16 @@
 #pragma once
 
 #include "protocol/epoch/proposer.h"
+#include "protocol/epoch/ticket_guard.h"
 #include "protocol/epoch/view_timer.h"
-#include "protocol/epoch/vote_guard.h"
 
 namespace driftway {
 
 // Gives Consensus its signatures, blocks and timer. All of a node's free seats vote alike.
 class Voter {
  public:
-  Voter(const Context& context, Outbox& outbox, Pool& pool, Journal& journal, Publisher& publisher, VoteGuard& guard,
-        Candidates& candidates, ViewTimer& timer, Proposer& proposer, const RosterChanges& changes)
+  Voter(const Context& context, Outbox& outbox, Pool& pool, Journal& journal, Publisher& publisher, TicketGuard& guard,
+        Candidates& candidates, ViewTimer& timer, Proposer& proposer)
       : context_(context),
         outbox_(outbox),
         pool_(pool),
@@ -19,8 +19,7 @@ class Voter {
         guard_(guard),
         candidates_(candidates),
         timer_(timer),
-        proposer_(proposer),
-        changes_(changes) {}
+        proposer_(proposer) {}
 
   void on_item(Topic topic, const Part& item);  // Any that has entered the pool.
   void advance();
@@ -33,18 +32,16 @@ class Voter {
   void on_vote(Seat seat, const Signed<Vote>& vote);
   void drop_old_blocks();
   bool objects_to(const Digest& hash);
-  void copy_votes();
 
   const Context& context_;
   Outbox& outbox_;
   Pool& pool_;
   Journal& journal_;
   Publisher& publisher_;
-  VoteGuard& guard_;
+  TicketGuard& guard_;
   Candidates& candidates_;
   ViewTimer& timer_;
   Proposer& proposer_;
-  const RosterChanges& changes_;
   Consensus consensus_;
   std::map<Digest, std::optional<View>> objected_in_;  // An objection is weighed again in each view.
   std::map<View, Collector<Vote>> collectors_;

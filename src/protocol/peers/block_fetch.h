@@ -13,8 +13,6 @@ struct PushedBlock {
 
 // Gets one block from peers. It first assumes that the pool's part for a slot is the block's, which costs only a small
 // outline. If that fails, the peer is asked for a tag of each piece, and PieceFetch gets those that differ.
-//
-// A peer of release 0.3.0 knows no pieces. It is asked for the missing parts, and if need be for a tag of each part.
 class BlockFetch {
  public:
   BlockFetch(Outbox& outbox, Peers& peers, const Pool& pool, Epoch epoch, const Digest& hash)
@@ -42,19 +40,11 @@ class BlockFetch {
   struct Attempt : PeerRequest {
     using PeerRequest::PeerRequest;
 
-    bool tagged = false;
-    std::optional<Outline> outline;  // Without its tags.
-    PartsBySlot fetched;
-    BySection<Bitmap> missing;
-    std::size_t received_bytes = 0;
+    bool has_outline = false;
   };
 
-  bool waits_for_holders(std::size_t holders);
-  void ask_for_outline(Attempt& attempt);
-  void on_outline(Attempt& attempt, const Outline& outline);
-  bool on_parts(Attempt& attempt, const Parts& parts);      // Returns whether any was missing.
-  std::optional<Block> ask_for_the_rest(Attempt& attempt);  // The block, if nothing is missing.
-  std::optional<Block> assemble(const Attempt& attempt) const;
+  std::optional<Block> on_outline(Attempt& attempt, const Outline& outline, const Body& pushed = {});
+  std::optional<Block> assemble(const Outline& outline, const PartsBySlot& pushed) const;
   std::optional<Block> on_piece_tags(LinkId link, const PieceTags& tags);
 
   Outbox& outbox_;
@@ -66,9 +56,6 @@ class BlockFetch {
   PiecePuzzle puzzle_;
   PieceFetch pieces_;
   std::map<LinkId, std::pair<Outline, std::uint64_t>> awaiting_tags_;  // With the salt. They count however late.
-  std::optional<SteadyTime> needs_tags_since_;
-  std::optional<PartsBySlot> fetched_without_tags_;
-  std::size_t turn_ = 0;  // Among the members, to ask for tags.
 };
 
 }  // namespace driftway

@@ -182,24 +182,18 @@ std::vector<LinkId> Gossip::members() const {
   return peers_.where([&](const Progress& theirs) { return theirs.epoch == epoch_ && theirs.member; });
 }
 
-std::vector<LinkId> Gossip::push_short_form(const Message& message) const {
-  std::vector<LinkId> links = members();
-  const auto newer =
-      std::ranges::partition(links, [this](LinkId link) { return !takes_pieces(peers_.all().at(link)); });
-  outbox_.send(std::vector(newer.begin(), newer.end()), message);
-  links.erase(newer.begin(), newer.end());
-  return links;
-}
-
 void Gossip::push_to_members(const Outline& outline, Seat leader) const {
   const Part* list = pool_.find({Kind::kList}, leader.value);
   const bool is_long = list != nullptr && is_worth_shortening({*list});
-  outbox_.send(is_long ? push_short_form(ShortOutline{toggled_by(*list, outline), leader}) : members(), outline);
+  outbox_.send(members(), is_long ? Message(ShortOutline{toggled_by(*list, outline), leader}) : Message(outline));
 }
 
 void Gossip::push_to_members(Topic topic, std::vector<Part> parts) {
-  const bool are_long = topic.kind == Kind::kList && is_worth_shortening(parts);
-  const std::vector<LinkId> links = are_long ? push_short_form(shortened(epoch_, parts)) : members();
+  const std::vector<LinkId> links = members();
+  if (topic.kind == Kind::kList && is_worth_shortening(parts)) {
+    outbox_.send(links, shortened(epoch_, parts));
+    return;
+  }
   for (std::span rest(parts); !rest.empty();) outbox_.send(links, Items{epoch_, topic, take_page(rest)});
 }
 

@@ -67,7 +67,6 @@ class Gossip {
   bool carries_reports(const Peer& peer) const;
   bool may_serve(LinkId link) const;
   void serve(LinkId link, Topic topic, Exchange& exchange);
-  std::vector<LinkId> push_short_form(const Message& message) const;  // Returns the members whose release lacks it.
   void announce(const Progress& own);
   bool announce_to(LinkId link, const Peer& peer);  // Whether there was news for it.
   void ask(LinkId link, Topic topic, Exchange& exchange, const Progress& own);

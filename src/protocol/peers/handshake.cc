@@ -16,7 +16,7 @@ void Handshake::enter() {
 
 void Handshake::greet(LinkId link, Peer& peer) {
   peer.challenge = outbox_.random.digest();
-  std::ranges::copy(Hello::kTakesPieces, std::ranges::copy(Hello::kProvesKeys, peer.challenge.bytes.begin()).out);
+  std::ranges::copy(Hello::kChallengeStart, peer.challenge.bytes.begin());
   Hello hello{.network = overlay_.context().network->id, .challenge = peer.challenge, .session = session_};
   if (const SecretKey* key = overlay_.roles().identity()) hello.identity = key->public_key();
   outbox_.send(link, hello);

@@ -24,12 +24,6 @@ constexpr int kRankOfItsOwn = kDoubtfulSource + kMostFailuresCounted + 1;
 
 }  // namespace
 
-bool takes_pieces(const Peer& peer) {
-  return std::ranges::equal(
-      Hello::kTakesPieces,
-      std::span(peer.their_challenge.bytes).subspan(Hello::kProvesKeys.size(), Hello::kTakesPieces.size()));
-}
-
 void PieceFetch::on_guide() {
   const SteadyTime now = gained_at_ = silent_since_ = outbox_.now.steady;
   next_guide_at_ = now + std::min(++guides_, kMostGuidesCounted) * outbox_.timeouts.request + pace_.patience();
@@ -132,7 +126,6 @@ void PieceFetch::note_holders(const std::vector<LinkId>& holders, bool are_few, 
   outbox_.due(stalled_since_ + (stalls + 1) * outbox_.timeouts.request);
   for (const LinkId link : holders) {
     const Peer& peer = peers_.all().at(link);
-    if (!takes_pieces(peer)) continue;
     sources_[link].offered = are_few ? turns_->at(peer, lacking, stalls) : lacking;
     sources_[link].is_spared = are_few;
   }
@@ -266,7 +259,6 @@ void PieceFetch::offer_news(bool is_final) {
     return (is_final || theirs.member) && theirs.epoch == epoch_ && theirs.stage == Stage::kClosed &&
            std::ranges::count(theirs.blocks, hash_) == 0;
   });
-  std::erase_if(others, [this](LinkId other) { return !takes_pieces(peers_.all().at(other)); });
   std::ranges::sort(others, {}, [this](LinkId other) { return (other.value ^ lot_) * lot_; });
   const std::size_t affordable = std::min(kBytesOfferedOfAPiece * gained_pieces_ / (gained_bytes_ + 1), kMostOffers);
   const auto for_two_steps = static_cast<std::size_t>(std::sqrt(members()));

@@ -7,9 +7,6 @@
 
 namespace driftway {
 
-// Whether the peer's release knows the messages about pieces.
-bool takes_pieces(const Peer& peer);
-
 // Fetches the pieces that a puzzle lacks from all peers that have them.
 //
 // A request that is overdue is put to another peer as well, and the first answer counts. While a proposed block has

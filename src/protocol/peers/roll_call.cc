@@ -161,7 +161,7 @@ void RollCall::serve(LinkId link, CallSeats call, const Progress& own) {
   if (for_twins && routes_.contains(call.nonce)) return;  // Or this node could be made to take itself for its twin.
   const Presence presence{call.nonce, own.stage, own.close_is_out_of_reach};
   for (const auto& [seat, key] : peers_.overlay().roles().seats) {
-    if (!call.wanted.has(seat.value) || ((for_twins || context.has_tickets()) && !voting_.has(seat.value))) continue;
+    if (!call.wanted.has(seat.value) || !voting_.has(seat.value)) continue;
     call.wanted.remove(seat.value);
     outbox_.send(link,
                  SeatAnswer{call.epoch, seat, Signed<Presence>::by(*key, context.scope(Purpose::kLink), presence)});

@@ -77,9 +77,6 @@ void Subscriptions::send(const std::set<LinkId>& to, const Message& message) {
   std::vector<LinkId> links;
   std::ranges::copy_if(to, std::back_inserter(links),
                        [this](LinkId link) { return peers_.all().contains(link) && peers_.may_serve(link); });
-  if (std::holds_alternative<ShortLists>(message)) {
-    std::erase_if(links, [this](LinkId link) { return !takes_pieces(peers_.all().at(link)); });
-  }
   if (links.empty()) return;
   const std::size_t bytes = outbox_.send(links, message);
   for (const LinkId link : links) peers_.charge(link, bytes);

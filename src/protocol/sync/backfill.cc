@@ -74,7 +74,6 @@ void Backfill::on_sealed(LinkId link, const Sealed& sealed) {
       });
 }
 
-// A program that lacks the epoch's rules has halted anyway.
 void Backfill::judge() {
   checking_ = true;
   outbox_.run_judging(
@@ -84,11 +83,14 @@ void Backfill::judge() {
         const Context context(network, decode<State>(state));
         return context.rules == nullptr ? std::nullopt : std::optional(replay(context, std::move(record)).verdict);
       },
-      [this](std::optional<Bytes> verdict) { verdict_ = std::move(verdict); });
+      [this](std::optional<Bytes> verdict) {
+        lacks_rules_ = !verdict;
+        verdict_ = std::move(verdict);
+      });
 }
 
 bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
-  const bool must_judge = needs_verdict && is_complete_ && !verdict_;
+  const bool must_judge = needs_verdict && is_complete_ && !verdict_ && !lacks_rules_;
   if (sealed_ && must_judge && !whole_) {
     whole_ = true;
     sealed_.reset();

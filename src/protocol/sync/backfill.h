@@ -9,7 +9,6 @@ namespace driftway {
 struct LogName {
   Generation generation = 0;
   NetworkId network;
-  std::shared_ptr<const format1::Network> format1;  // Null if it is of today's format.
 };
 
 // Fetches and checks one sealed epoch: its certificates and, if it is wanted whole, its block, state and openings.
@@ -23,7 +22,8 @@ class Backfill {
 
   // Whether it has finished. If nobody can supply the whole epoch, it makes do with the certificates, or with
   // nothing of an earlier log.
-  // With `needs_verdict`, an epoch that turns out to be complete is fetched whole however long that takes, and judged.
+  // With `needs_verdict`, an epoch that turns out to be complete is fetched whole however long that takes, and judged
+  // if this program has its rules.
   bool advance(const Keepers& keepers, bool needs_verdict = false);
 
   Epoch epoch() const { return epoch_; }
@@ -56,6 +56,7 @@ class Backfill {
   bool checking_ = false;
   std::optional<Sealed> sealed_;
   bool is_complete_ = false;
+  bool lacks_rules_ = false;
   std::optional<Bytes> verdict_;
   Lifetime lifetime_;
 };

@@ -10,25 +10,12 @@ constexpr std::size_t kMostReplayedBytes = 24'000'000;
 // So does one that takes longer than this over one epoch. Its peers may keep fewer epochs than it does.
 constexpr Seconds kLongestReplayOfAnEpoch{30};
 constexpr int kRequestsBetweenSearches = 3;
-
-// An older release fetched skipped epochs without judging the last complete one, which must then be fetched again.
-void reopen_unjudged_latest(Head& head, const Archive& archive) {
-  for (Epoch end = head.epoch; end > Epoch{0} && head.last_complete < end - 1; end = end - 1) {
-    const std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, end - 1);
-    if (!seal) return;
-    if (!seal->statement.complete) continue;
-    const EpochRange skipped = head.skipped.value_or(EpochRange{end - 1, end});
-    head.skipped = {std::min(skipped.first, end - 1), std::max(skipped.end, end)};
-    return;
-  }
-}
+constexpr std::uint32_t kEpochsAStateIsRecent = 3;
 
 }  // namespace
 
 CatchUp::CatchUp(LocalState& local, Outbox& outbox, Peers& peers, Retention& retention)
-    : local_(local), outbox_(outbox), peers_(peers), retention_(retention) {
-  reopen_unjudged_latest(local.head, local.archive);
-}
+    : local_(local), outbox_(outbox), peers_(peers), retention_(retention) {}
 
 void CatchUp::on_wake() {
   local_.caught_up_at.reset();
@@ -56,7 +43,8 @@ void CatchUp::on_message(LinkId link, const Message& message) {
 void CatchUp::confirm(const OpenEpoch& open) {
   const Context& context = open.context();
   level_.advance(open);
-  if (local_.caught_up_at || !level_.allows_taking_part() || !has_passed_checkpoint(local_)) return;
+  if (local_.caught_up_at || context.is_retired() || !level_.allows_taking_part() || !has_passed_checkpoint(local_))
+    return;
   local_.caught_up_at = outbox_.now.steady;
   local_.caught_up_in = context.epoch();
   local_.drawn_since_catching_up.clear();
@@ -69,6 +57,7 @@ void CatchUp::fall_behind() {
 }
 
 std::uint32_t CatchUp::epochs_worth_replaying(const Context& context) const {
+  if (context.is_retired()) return 0;
   if (local_.settings.archive) return local_.settings.recent_epochs;
   return static_cast<std::uint32_t>(
       std::clamp<std::size_t>(kMostReplayedBytes / usual_block_bytes(context), 1, local_.settings.recent_epochs));
@@ -114,22 +103,21 @@ void CatchUp::look_ahead(const Context& open) {
     sources_ahead_ = peers_.seek(keepers_ahead_->some(local_.head.epoch, outbox_.random));
   } else if (newest <= local_.head.epoch + epochs_worth_replaying(open) && !replay_is_stuck()) {
     state_sync_.reset();
-  } else if (!state_sync_) {
+  } else if (!state_sync_ && outbox_.now.steady >= sync_again_at_) {
     state_sync_.emplace(outbox_, peers_, open, local_.settings.checkpoint);
   }
 }
 
-// A skip over epochs without tickets costs a seat its vote until a block frees it, which in a stall is never. So such a
-// node replays those, for a minute or for as long as the network's open epoch is overdue.
-bool CatchUp::must_first_replay(const Context& destination) {
-  if (local_.tickets || replay_is_stuck()) return false;
-  if (std::ranges::none_of(destination.next_keys, [this](const PublicKey& key) { return local_.may_vote_for(key); })) {
-    return false;
-  }
-  if (!skip_put_off_at_) skip_put_off_at_ = outbox_.now.steady;
-  const std::int64_t epochs_since = std::int64_t{peers_.newest_heard().value} - destination.epoch().value;
-  const WallTime newest_close = destination.state.closes_at + epochs_since * outbox_.timeouts.epoch;
-  return outbox_.now.wall > newest_close || !outbox_.due(*skip_put_off_at_ + outbox_.timeouts.long_overdue);
+// Any peer can show an old state, so only one that its committee has just decided proves where the network is.
+void CatchUp::refuse_retired(const State& found) {
+  const bool is_recent = outbox_.now.wall < found.closes_at + kEpochsAStateIsRecent * outbox_.timeouts.epoch;
+  const bool is_about_to_switch = found.upgrade && found.upgrade->version == kOldestRules &&
+                                  found.upgrade->starts <= found.epoch + kEpochsAStateIsRecent;
+  const std::string cause = fmt::format("in epoch {} the network has version {} of the rules, and {}",
+                                        found.epoch.value, found.rules.value, kHowToReachOldestRules);
+  if (is_recent && !is_about_to_switch) throw Error("{}", cause);
+  outbox_.warn(cause);
+  sync_again_at_ = outbox_.now.steady + outbox_.timeouts.silence;
 }
 
 std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
@@ -140,10 +128,13 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   std::shared_ptr<const Context> destination = state_sync_->destination();
   // An epoch that has just been sealed is left first, or the skip would seem to hide what its block showed.
   if (!destination || head.epoch != open.context().epoch()) return nullptr;
-  if (!local_.settings.archive && must_first_replay(*destination)) return nullptr;
   state_sync_.reset();
   if (destination->epoch() <= head.epoch) return nullptr;
-  if (local_.settings.archive) {
+  if (destination->is_retired()) {
+    refuse_retired(destination->state);
+    return nullptr;
+  }
+  if (local_.settings.archive && !open.context().is_retired()) {
     keepers_ahead_.emplace(*destination);
     return nullptr;
   }

@@ -7,6 +7,7 @@
 namespace driftway {
 
 // Brings the node level with the network: skips ahead if it is far behind, and then fetches what it skipped.
+// A new node of a network that began on retired rules always skips, to an epoch whose rules it has.
 class CatchUp {
  public:
   CatchUp(LocalState& local, Outbox& outbox, Peers& peers, Retention& retention);
@@ -40,7 +41,7 @@ class CatchUp {
   void look_ahead(const Context& open);
   bool replay_is_stuck() const;
   void check_age_of_trust(const Context& open) const;
-  bool must_first_replay(const Context& destination);
+  void refuse_retired(const State& found);
 
   LocalState& local_;
   Outbox& outbox_;
@@ -48,7 +49,8 @@ class CatchUp {
   Retention& retention_;
   Level level_{local_, outbox_, peers_};
   std::optional<StateSync> state_sync_;
-  // An archive node does not skip. It only learns where the keepers are now, since those of its own epoch may be gone.
+  // An archive node skips no epoch that it can judge. It only learns where the keepers are now, since its own may be
+  // gone.
   std::optional<Keepers> keepers_ahead_;
   Peers::Search sources_ahead_;
   std::optional<Backfill> backfill_;
@@ -57,7 +59,7 @@ class CatchUp {
   std::optional<SteadyTime> behind_since_;  // In this epoch.
   std::optional<SteadyTime> seek_at_;
   Peers::Search other_sources_;
-  std::optional<SteadyTime> skip_put_off_at_;
+  SteadyTime sync_again_at_;
 };
 
 }  // namespace driftway

@@ -33,7 +33,6 @@ struct Custody {
   void assign(std::vector<Share> new_shares);
   void append(bool held);  // The epoch `end`.
   void on_fetched(Epoch epoch);
-  void want_better(Epoch held) { holdings.lacking.add(held); }  // Until it is fetched again, or released.
   // A node has a share for each of its addresses, but one disk. So it is heard on an epoch only under the first of them
   // that has the epoch: `earlier` are those before `keeper`.
   void hear(const Share& keeper, const Holdings& theirs, std::span<const Share> earlier = {});

@@ -29,9 +29,10 @@ Inheritance::Inheritance(const LocalState& local, Outbox& outbox, Peers& peers)
 
 void Inheritance::add(const Predecessor& predecessor) {
   const Generation generation = next_generation();
-  Log& log =
-      logs_.emplace_back(predecessor.last, Epoch{0}, predecessor.first_committee(),
-                         Retention(local_, outbox_, peers_, {generation, predecessor.network, predecessor.format1}));
+  sought_ = generation < kOldestGeneration ? predecessor.before : std::nullopt;
+  if (predecessor.format1 || !format1_ends_.empty()) return format1_ends_.push_back(predecessor.last + 1);
+  Log& log = logs_.emplace_back(predecessor.last, Epoch{0}, predecessor.first_committee(),
+                                Retention(local_, outbox_, peers_, {generation, predecessor.network}));
   const EarlierLog stored(local_.archive, generation);
   for (Epoch next{genesis().term_epochs}; next <= log.last; next = next + genesis().term_epochs) {
     std::optional<CommitteeKeys> committee = stored.load<CommitteeKeys>(Table::kCommittee, next);
@@ -39,12 +40,12 @@ void Inheritance::add(const Predecessor& predecessor) {
     log.term = next;
     log.committee = std::move(*committee);
   }
-  sought_ = generation < kOldestGeneration ? predecessor.before : std::nullopt;
 }
 
 std::uint32_t Inheritance::epochs() const {
   std::uint32_t epochs = 0;
   for (const Log& log : logs_) epochs += log.last.value + 1;
+  for (const Epoch end : format1_ends_) epochs += end.value;
   return epochs;
 }
 
@@ -64,8 +65,11 @@ const Holdings* Inheritance::holdings(Generation generation) const {
   return generation - 1 < logs_.size() ? &logs_[generation - 1].retention.holdings() : nullptr;
 }
 
-bool Inheritance::is_of_format1(Generation generation) const {
-  return generation - 1 < logs_.size() && logs_[generation - 1].retention.log().format1;
+// Nor is anything served of a generation that the node has yet to learn of.
+bool Inheritance::withholds(Epoch filed, const Message& request) const {
+  const Generation generation = generation_of(filed);
+  const bool is_for_ending = std::holds_alternative<GetState>(request) && own_number_of(filed) == Predecessor::kPlace;
+  return generation > logs_.size() && !is_for_ending;
 }
 
 std::size_t Inheritance::epochs_to_hand_over() const {
@@ -109,9 +113,6 @@ void Inheritance::on_message(LinkId link, const Message& message) {
     if (pages_.is_next(link, *page)) on_page(link, *page);
   } else if (const auto* reply = std::get_if<Handovers>(&message); reply != nullptr && log != nullptr) {
     if (!reply->handovers.empty()) on_handovers(link, *log, reply->handovers);
-  } else if (const auto* old = std::get_if<Format1Handovers>(&message); old != nullptr && log != nullptr) {
-    const bool is_asked_for = old->generation == log->retention.log().generation;
-    if (is_asked_for && !old->handovers.empty()) on_handovers(link, *log, old->handovers);
   }
 }
 
@@ -130,8 +131,7 @@ void Inheritance::on_page(LinkId link, const StatePage& page) {
   request_.restart();
 }
 
-template <typename AnyHandover>
-void Inheritance::on_handovers(LinkId link, Log& log, const std::vector<AnyHandover>& handovers) {
+void Inheritance::on_handovers(LinkId link, Log& log, const std::vector<Handover>& handovers) {
   checking_ = true;
   request_.give_up_on(link);
   outbox_.run(
@@ -140,7 +140,6 @@ void Inheritance::on_handovers(LinkId link, Log& log, const std::vector<AnyHando
        term = Term{log.retention.log().network, genesis().term_epochs, log.term, log.committee}]() mutable {
         std::vector<Write> writes;
         objection_to([&] {
-          require(std::is_same_v<AnyHandover, Handover> == !name.format1, "the handover is of another format");
           require(term.start.value + handovers.size() * term.epochs <= last.value, "the handover is out of turn");
           writes = follow_handovers(term, name.generation, handovers);
         });

@@ -3,6 +3,8 @@
 // They come into the network when operators copy them from their old folders (node/inherit.h). Every node then fetches
 // what it takes to check their epochs: each log's genesis and last block, which the genesis after it names, and the
 // handovers from there.
+//
+// A log of format 1 stays on the disks that have it. Only its genesis and last block are passed on.
 #pragma once
 
 #include <deque>
@@ -23,9 +25,9 @@ class Inheritance {
 
   void forget_answers();  // So that each peer is asked again, as in a new epoch.
 
-  bool is_about_earlier_log(const Message& message) const;  // Then its epoch is not this network's.
-  const Holdings* holdings(Generation generation) const;    // Null if it does not know that log.
-  bool is_of_format1(Generation generation) const;
+  bool is_about_earlier_log(const Message& message) const;    // Then its epoch is not this network's.
+  const Holdings* holdings(Generation generation) const;      // Null if it does not know that log.
+  bool withholds(Epoch filed, const Message& request) const;  // It asks for a part of a log of format 1.
   std::size_t epochs_to_hand_over() const;
 
  private:
@@ -37,18 +39,18 @@ class Inheritance {
   };
 
   const Genesis& genesis() const { return peers_.overlay().context().genesis(); }
-  Generation next_generation() const { return static_cast<Generation>(logs_.size() + 1); }
+  Generation next_generation() const { return static_cast<Generation>(logs_.size() + format1_ends_.size() + 1); }
   void add(const Predecessor& predecessor);
   Log* lacking_handovers();
   void on_page(LinkId link, const StatePage& page);
-  template <typename AnyHandover>
-  void on_handovers(LinkId link, Log& log, const std::vector<AnyHandover>& handovers);
+  void on_handovers(LinkId link, Log& log, const std::vector<Handover>& handovers);
 
   const LocalState& local_;
   Outbox& outbox_;
   Peers& peers_;
-  std::deque<Log> logs_;          // By generation, from 1.
-  std::optional<Digest> sought_;  // The last block of the next.
+  std::deque<Log> logs_;             // By generation, from 1.
+  std::vector<Epoch> format1_ends_;  // Of the generations after those.
+  std::optional<Digest> sought_;     // The last block of the next.
   PeerRequest request_{outbox_, peers_};
   StatePages pages_;
   bool checking_ = false;

@@ -31,9 +31,8 @@ std::size_t usual_block_bytes(const Context& context) {
 
 std::size_t usual_log_bytes(const Context& context, std::uint32_t earlier_epochs) {
   // Nodes work out each other's shares, so those that share a network must agree on this.
-  const std::size_t a_relay = context.state.has_old_form() ? kLeastStateBytesPerRelay : kUsualStateBytesPerRelay;
   return (context.epoch().value + earlier_epochs) *
-         (usual_block_bytes(context) + context.state.roster.size() * a_relay);
+         (usual_block_bytes(context) + context.state.roster.size() * kUsualStateBytesPerRelay);
 }
 
 bool Share::has(Epoch epoch) const {

@@ -45,7 +45,7 @@ Peers::Claim Level::vouches() const {
   return [is_level = no_further()](const Progress& theirs) { return is_level(theirs) && !theirs.catching_up; };
 }
 
-// This node's seats in quarantine cannot say what they have forgotten.
+// This node's seats without tickets cannot say what they have forgotten.
 std::size_t Level::remembering_seats() const {
   return std::ranges::count_if(peers_.overlay().roles().seats,
                                [this](const auto& seat) { return local_.may_vote_for(seat.second->public_key()); });

@@ -37,7 +37,7 @@ void MissingVerdicts::advance(const std::shared_ptr<const Network>& network, Epo
 
 void MissingVerdicts::judge(const std::shared_ptr<const Network>& network) {
   const std::optional<Bytes> state = archive_.get({Table::kState, next_});
-  if (!state) return;
+  if (!state || State::rules_of(*state) < kOldestRules) return;
   outbox_.run_judging(
       lifetime_,
       [network, state, record = load_record(archive_, next_)]() mutable -> std::expected<Bytes, std::string> {

@@ -13,9 +13,8 @@ class Predecessor {
   Predecessor(const Block& last_of_log, const Genesis& genesis);
 
   // It is filed as a state, and so is served in pages.
-  static Key key(Generation generation) {
-    return key_of_filed(Table::kState, filed_under(generation, {kEpochsAGeneration - 1}));
-  }
+  static constexpr Epoch kPlace{kEpochsAGeneration - 1};
+  static Key key(Generation generation) { return key_of_filed(Table::kState, filed_under(generation, kPlace)); }
 
   const Bytes& encoded() const { return encoded_; }
 

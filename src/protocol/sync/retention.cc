@@ -6,7 +6,6 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostVolunteers = 8;
-constexpr Epoch kPlaceOfEpochsWithoutVerdict{2};  // In Table::kCustody.
 
 }  // namespace
 
@@ -17,18 +16,6 @@ Retention::Retention(const LocalState& local, Outbox& outbox, Peers& peers, cons
       log_(log),
       custody_(EarlierLog(local.archive, log.generation).load<Custody>(Table::kCustody).value_or(Custody{})) {
   if (log.generation == 0) missing_verdicts_.emplace(local.archive, outbox, local.settings.archive);
-  if (!log.format1) return;
-  const auto noted =
-      EarlierLog(local.archive, log.generation).load<EpochSet>(Table::kCustody, kPlaceOfEpochsWithoutVerdict);
-  if (!noted) custody_ = {};  // The account is taken afresh.
-  if (custody_.end != Epoch{0}) without_verdict_ = *noted;
-}
-
-Holdings Retention::at_least_as_good(Holdings theirs) const {
-  for (const Epoch epoch : holdings().held.shared_with(theirs.lacking)) {
-    if (!without_verdict_.has(epoch)) theirs.held.remove(epoch);
-  }
-  return theirs;
 }
 
 void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoch end) {
@@ -45,17 +32,12 @@ void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoc
                                      : keepers_->shares_of(relays));
   // Whoever has the openings has the block and the state.
   const EarlierLog stored(local_.archive, log_.generation);
-  while (custody_.end < end) {
-    const bool is_held = stored.get({Table::kOpenings, custody_.end}).has_value();
-    if (is_held && log_.format1 && !stored.get({Table::kVerdict, custody_.end})) without_verdict_.add(custody_.end);
-    custody_.append(is_held);
-  }
+  while (custody_.end < end) custody_.append(stored.get({Table::kOpenings, custody_.end}).has_value());
 
   for (const Epoch epoch : custody_.release(first_kept_anyway(end))) {
     for (const Table table : {Table::kState, Table::kBlock, Table::kOpenings, Table::kVerdict}) {
       outbox_.store({key_of_filed(table, filed_under(log_.generation, epoch))});
     }
-    without_verdict_.remove(epoch);
     outbox_.count("epochs_dropped");
   }
   recent_lacking_ = {};
@@ -74,11 +56,7 @@ void Retention::forget_answers() {
 }
 
 void Retention::store_account() {
-  for (const Epoch epoch : without_verdict_.shared_with(holdings().held)) custody_.want_better(epoch);
   outbox_.store(write_of(Table::kCustody, filed_under(log_.generation, {}), custody_));
-  if (!log_.format1) return;
-  outbox_.store(
-      write_of(Table::kCustody, filed_under(log_.generation, kPlaceOfEpochsWithoutVerdict), without_verdict_));
 }
 
 Epoch Retention::first_kept_anyway(Epoch end) const {
@@ -129,14 +107,13 @@ void Retention::note_what_most_hold() {
 
 void Retention::on_message(LinkId link, const Message& message) {
   if (repair_) repair_->on_message(link, message);
-  if (format1_repair_) format1_repair_->on_message(link, message);
   if (log_.generation == 0 && std::holds_alternative<GetHoldings>(message) && peers_.may_serve(link)) {
     const std::set<Endpoint>& own = peers_.overlay().known_at();
     Listening listening{{own.begin(), own.end()}};
     for (const auto& [seed, lots] : custody_.shares) listening.shares.push_back({seed, lots});
     peers_.charge(link, outbox_.send(std::span(&link, 1), listening));
   } else if (const auto* theirs = holdings_in(message); theirs != nullptr && awaited_.contains(link)) {
-    offered_.emplace(link, at_least_as_good(*theirs));
+    offered_.emplace(link, *theirs);
   } else if (theirs != nullptr) {
     take_offer(link, *theirs);
   } else if (const auto* listening = std::get_if<Listening>(&message)) {
@@ -179,24 +156,12 @@ bool Retention::wants(Epoch epoch) const {
   return epoch + local_.settings.recent_epochs >= local_.head.epoch || custody_.is_to_keep(epoch);
 }
 
-void Retention::store(const Backfill& finished) { store(finished.epoch(), finished.is_whole(), finished.writes()); }
-
-void Retention::store(Epoch epoch, bool is_whole, std::vector<Write> writes) {
-  const bool has_verdict =
-      std::ranges::any_of(writes, [](const Write& each) { return each.key.table == Table::kVerdict; });
-  for (Write& write : writes) outbox_.store(std::move(write));
-  if (!is_whole) return;
-  log_.format1 && !has_verdict ? without_verdict_.add(epoch) : without_verdict_.remove(epoch);
-  custody_.on_fetched(epoch);
-  recent_lacking_.remove(epoch);
+void Retention::store(const Backfill& finished) {
+  for (Write& write : finished.writes()) outbox_.store(std::move(write));
+  if (!finished.is_whole()) return;
+  custody_.on_fetched(finished.epoch());
+  recent_lacking_.remove(finished.epoch());
   store_account();
-}
-
-void Retention::end_repair(const auto& finished) {
-  store(finished.epoch(), finished.is_whole(), finished.writes());
-  if (finished.is_whole()) outbox_.count("epochs_repaired");
-  repair_.reset();
-  format1_repair_.reset();
 }
 
 void Retention::advance() {
@@ -206,8 +171,11 @@ void Retention::advance() {
                                outbox_.timeouts.epoch / kMostRepairsPerEpoch);
   }
   const bool needs_verdict = local_.settings.archive && log_.generation == 0 && repair_ && repair_->is_whole();
-  if (repair_ && repair_->advance(*keepers_, needs_verdict)) end_repair(*repair_);
-  if (format1_repair_ && format1_repair_->advance()) end_repair(*format1_repair_);
+  if (repair_ && repair_->advance(*keepers_, needs_verdict)) {
+    store(*repair_);
+    if (repair_->is_whole()) outbox_.count("epochs_repaired");
+    repair_.reset();
+  }
   const bool is_drawn = !peers_.overlay().roles().relays.empty();  // Otherwise it must offer what it holds.
   const bool lacks_nothing = holdings().lacking.empty() && recent_lacking_.empty();
   if ((is_drawn && custody_.surplus.empty() && lacks_nothing) || !outbox_.due(next_turn_at_)) return;
@@ -216,7 +184,7 @@ void Retention::advance() {
   if (left_in_) note_what_most_hold();
   heirs_ = to_hand_over().empty() ? nullptr : peers_.seek(peers_.overlay().draws());
   ask_neighbours();
-  if (!repair_ && !format1_repair_) start_repair();
+  if (!repair_) start_repair();
 }
 
 void Retention::ask_neighbours() {
@@ -239,7 +207,6 @@ void Retention::ask_neighbours() {
 
 std::vector<Epoch> Retention::useful_in(const Holdings& theirs) const {
   std::vector<Epoch> useful = holdings().lacking.shared_with(theirs.held);
-  std::erase_if(useful, [&](Epoch epoch) { return holdings().held.has(epoch) && theirs.lacking.has(epoch); });
   std::ranges::copy(recent_lacking_.shared_with(theirs.held), std::back_inserter(useful));
   return useful;
 }
@@ -257,11 +224,7 @@ void Retention::start_repair() {
   for (const auto& [link, theirs] : offered_) add(link, theirs);
   if (offers.empty()) return;
   const auto [holder, epoch] = offers[outbox_.random.below(offers.size())];
-  if (log_.format1) {
-    format1_repair_.emplace(outbox_, peers_, local_.archive, epoch, holder, log_);
-  } else {
-    repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder, log_);
-  }
+  repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder, log_);
   outbox_.effects.wake_at = outbox_.now.steady;
 }
 

@@ -4,15 +4,11 @@
 // A node whose relays have all left has no share, and is needed until others hold all that it had then: as many keepers
 // as would let it drop an epoch, or most of the relays that it draws, which is what a small network can give. Only
 // nodes in the roster count, and each of those waits likewise when it leaves.
-//
-// An epoch of format 1 cannot be judged again, and a copy may lack its verdict. Such a copy counts as both held and
-// lacking. So its reports spread, but a better copy is still fetched, and none is dropped on its word.
 #pragma once
 
 #include "protocol/common/local_state.h"
 #include "protocol/sync/backfill.h"
 #include "protocol/sync/custody.h"
-#include "protocol/sync/format1_fetch.h"
 #include "protocol/sync/missing_verdicts.h"
 
 namespace driftway {
@@ -45,11 +41,8 @@ class Retention {
   void store(const Backfill& finished);
 
  private:
-  void store(Epoch epoch, bool is_whole, std::vector<Write> writes);
   void store_account();
   std::vector<Epoch> useful_in(const Holdings& theirs) const;
-  Holdings at_least_as_good(Holdings theirs) const;  // Without the copies that are worse than this node's.
-  void end_repair(const auto& finished);
   Epoch first_kept_anyway(Epoch end) const;
   const Holdings* holdings_in(const Message& message) const;
   void hear(LinkId link, const Listening& listening);
@@ -64,7 +57,6 @@ class Retention {
   Peers& peers_;
   LogName log_;
   Custody custody_;
-  EpochSet without_verdict_;                         // Of format 1.
   std::optional<MissingVerdicts> missing_verdicts_;  // Of this network's own log.
   std::optional<Keepers> keepers_;
   std::set<Endpoint> asked_;  // In this epoch,
@@ -74,9 +66,8 @@ class Retention {
   std::optional<Epoch> left_in_;  // Later epochs are not for it to hand over.
   Peers::Search heirs_;
   EpochSet held_by_most_;
-  EpochSet recent_lacking_;         // Wanted for now, whatever the share.
-  std::optional<Backfill> repair_;  // The one for the log's format.
-  std::optional<Format1Fetch> format1_repair_;
+  EpochSet recent_lacking_;  // Wanted for now, whatever the share.
+  std::optional<Backfill> repair_;
   SteadyTime next_turn_at_;
 };
 

@@ -39,7 +39,9 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
             return peers_.charge(link, outbox_.send(std::span(&link, 1), Unavailable{request.epoch}));
           }
           work_bytes_ = 0;
-          const Message reply = this->answer(request, open).value_or(Unavailable{request.epoch});
+          const Message reply =
+              (inheritance_.withholds(request.epoch, message) ? std::nullopt : this->answer(request, open))
+                  .value_or(Unavailable{request.epoch});
           const std::size_t bytes = outbox_.send(std::span(&link, 1), reply) + work_bytes_ / kWorkBytesPerSentByte;
           peers_.charge(link, bytes);
           if (is_rationed) ration_.spend(bytes);
@@ -49,40 +51,13 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
 }
 
 std::optional<Message> SyncServer::answer(const GetDecision& request, const OpenEpoch& /*open*/) {
-  if (is_of_format1(request.epoch)) return std::nullopt;
   return local_.archive.load<Decision>(Table::kDecision, request.epoch);
 }
 
 std::optional<Message> SyncServer::answer(const GetOutline& request, const OpenEpoch& open) {
-  if (request.tagged && last_tagged_ && last_tagged_->header.hash() == request.block) return *last_tagged_;
   const std::shared_ptr<const Block> block = find_block(request.epoch, request.block, open);
   if (!block) return std::nullopt;
-  Outline outline = Outline::of(*block);
-  if (!request.tagged) return outline;
-  for (const Section section : kSections) {
-    for (const Part& part : block->body[section]) {
-      if (outline.tags.size() < Outline::kMostTags) outline.tags.push_back(part_tag(request.block, part));
-      work_bytes_ += part.bytes.size();
-    }
-  }
-  last_tagged_ = outline;
-  return outline;
-}
-
-std::optional<Message> SyncServer::answer(const GetParts& request, const OpenEpoch& open) {
-  const std::shared_ptr<const Block> block = find_block(request.epoch, request.block, open);
-  if (!block) return std::nullopt;
-  Parts parts{request.block};
-  std::size_t bytes = 0;
-  for (const Section section : kSections) {
-    for (const Part& part : block->body[section]) {
-      if (bytes >= kPageBytes || !request.slots[section].has(part.slot)) continue;
-      parts.page[section].push_back(part);
-      bytes += part.bytes.size();
-    }
-  }
-  if (bytes == 0 || encode(parts).size() > kLargestPieceBytes) return std::nullopt;
-  return parts;
+  return Outline::of(*block);
 }
 
 std::optional<Message> SyncServer::answer(const GetPieceTags& request, const OpenEpoch& open) {
@@ -114,7 +89,6 @@ std::optional<Message> SyncServer::answer(const GetPieces& request, const OpenEp
 }
 
 std::optional<Message> SyncServer::answer(const GetSeal& request, const OpenEpoch& /*open*/) {
-  if (is_of_format1(request.epoch)) return std::nullopt;
   std::optional<Seal> seal = local_.archive.load<Seal>(Table::kSeal, request.epoch);
   std::optional<Openings> openings =
       request.with_openings ? local_.archive.load<Openings>(Table::kOpenings, request.epoch) : Openings{};
@@ -133,12 +107,8 @@ std::optional<Message> SyncServer::answer(const GetHandovers& request, const Ope
     const Epoch from = own_number_of(request.epoch);
     const Epoch to = from + most_handovers * genesis.term_epochs;
     const EarlierLog log(local_.archive, generation);
-    const auto unless_empty = [](auto reply) {
-      return reply.handovers.empty() ? std::nullopt : std::optional<Message>(std::move(reply));
-    };
-    return is_of_format1(request.epoch)
-               ? unless_empty(Format1Handovers{generation, format1::load_handovers(genesis.term_epochs, log, from, to)})
-               : unless_empty(Handovers{load_handovers(genesis, log, from, to)});
+    Handovers reply{load_handovers(genesis, log, from, to)};
+    return reply.handovers.empty() ? std::nullopt : std::optional<Message>(std::move(reply));
   }
   const Head& head = local_.head;
   if (head.epoch <= request.epoch) return std::nullopt;
@@ -151,16 +121,9 @@ std::optional<Message> SyncServer::answer(const GetHandovers& request, const Ope
   return reply;
 }
 
-std::optional<Bytes> SyncServer::filed_as_state(Epoch filed) const {
-  if (!is_of_format1(filed) || !local_.archive.get({Table::kOpenings, filed})) {
-    return local_.archive.get(key_of_filed(Table::kState, filed));
-  }
-  return format1::encode_epoch(EarlierLog(local_.archive, generation_of(filed)), own_number_of(filed));
-}
-
 std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpoch& /*open*/) {
   if (!paged_state_ || paged_state_->first != request.epoch) {
-    std::optional<Bytes> stored = filed_as_state(request.epoch);
+    std::optional<Bytes> stored = local_.archive.get(key_of_filed(Table::kState, request.epoch));
     if (!stored) return std::nullopt;
     const std::size_t bases = local_.archive.bases_of(key_of_filed(Table::kState, request.epoch));
     work_bytes_ += stored->size() + bases * (stored->size() / kPatchIsQuickerBy);
@@ -188,7 +151,6 @@ std::optional<Message> SyncServer::answer(const GetHoldings& request, const Open
 
 std::shared_ptr<const Block> SyncServer::find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open) {
   if (std::shared_ptr<const Block> candidate = open.find_block(hash)) return candidate;
-  if (is_of_format1(epoch)) return nullptr;
   if (!last_read_ || last_read_from_ != epoch) {
     const std::optional<Bytes> bytes = local_.archive.get({Table::kBlock, epoch});
     if (!bytes) return nullptr;

@@ -22,15 +22,12 @@ class SyncServer {
   void serve(LinkId link, const Message& message, const OpenEpoch& open, bool has_waited);
   std::optional<Message> answer(const GetDecision& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetOutline& request, const OpenEpoch& open);
-  std::optional<Message> answer(const GetParts& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetPieceTags& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetPieces& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetSeal& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetHandovers& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetState& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetHoldings& request, const OpenEpoch& open);
-  bool is_of_format1(Epoch filed) const { return inheritance_.is_of_format1(generation_of(filed)); }
-  std::optional<Bytes> filed_as_state(Epoch filed) const;  // An epoch of format 1 is served whole, as if it were one.
   std::shared_ptr<const Block> find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open);
   const PiecedBlock* find_pieced(Epoch epoch, const Digest& hash, const OpenEpoch& open);
 
@@ -43,7 +40,6 @@ class SyncServer {
   std::size_t work_bytes_ = 0;  // Read or hashed for the present request, beyond its reply.
   std::shared_ptr<const Block> last_read_;
   Epoch last_read_from_;
-  std::optional<Outline> last_tagged_;
   // The one used last is first. A download takes many requests, and a few go on at once.
   std::list<std::pair<Digest, PiecedBlock>> pieced_;
   SteadyTime pieced_at_;

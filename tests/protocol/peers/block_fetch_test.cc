@@ -37,8 +37,7 @@ class BlockFetchTest : public ::testing::Test {
     const auto whole = std::make_shared<const Block>(served);
     return [whole, pieced = PiecedBlock(whole)](const Message& request) -> std::optional<Message> {
       const Digest hash = whole->header.hash();
-      if (const auto* get = std::get_if<GetOutline>(&request); get != nullptr && !get->tagged)
-        return Outline::of(*whole);
+      if (std::holds_alternative<GetOutline>(request)) return Outline::of(*whole);
       if (const auto* get = std::get_if<GetPieceTags>(&request))
         return PieceTags{hash, get->salt, pieced.tags(get->salt)};
       const auto* get = std::get_if<GetPieces>(&request);
@@ -46,24 +45,6 @@ class BlockFetchTest : public ::testing::Test {
       Pieces reply{hash};
       for (const WantedPiece& wanted : get->pieces) reply.pieces.push_back(pieced.piece(wanted, get->salt));
       return reply;
-    };
-  }
-
-  // As release 0.3.0 does, which would close the link on any newer message.
-  Answer serving_without_pieces() {
-    return [this](const Message& request) -> std::optional<Message> {
-      EXPECT_LT(request.index(), Message(GetPieceTags{}).index());
-      const auto* get_outline = std::get_if<GetOutline>(&request);
-      const auto* get_parts = std::get_if<GetParts>(&request);
-      Outline outline = Outline::of(block);
-      Parts parts{block.header.hash()};
-      for (const Section section : kSections) {
-        for (const Part& part : block.body[section]) {
-          if (get_outline != nullptr && get_outline->tagged) outline.tags.push_back(part_tag(parts.block, part));
-          if (get_parts != nullptr && get_parts->slots[section].has(part.slot)) parts.page[section].push_back(part);
-        }
-      }
-      return get_outline != nullptr ? Message(outline) : Message(parts);
     };
   }
 
@@ -87,11 +68,9 @@ class BlockFetchTest : public ::testing::Test {
   }
 
   // The first is asked first.
-  void add_peer(Answer answer, Milliseconds delay = Milliseconds{100}, bool knows_pieces = true) {
+  void add_peer(Answer answer, Milliseconds delay = Milliseconds{100}) {
     const LinkId link{scripts.size() + 1};
-    Hello hello{.network = chain.network->id, .session = link.value};
-    const auto end = std::ranges::copy(Hello::kProvesKeys, hello.challenge.bytes.begin()).out;
-    if (knows_pieces) std::ranges::copy(Hello::kTakesPieces, end);
+    const Hello hello{.network = chain.network->id, .session = link.value};
     peers.on_opened({link, description_of(link.value).peer_endpoint(kIpv4)});
     peers.on_message(link, hello);
     peers.on_message(link, Progress{{1}});
@@ -255,12 +234,6 @@ TEST_F(BlockFetchTest, IsNotHeldUpByATrickleOfPiecesThatFitFalseTags) {
   EXPECT_LT(fetch_block(), 2 * outbox.timeouts.request);
 }
 
-TEST_F(BlockFetchTest, TurnsFromATrickleToAPeerOfTheLastRelease) {
-  add_peer(trickling(block));
-  add_peer(serving_without_pieces(), Milliseconds{100}, false);
-  EXPECT_LT(fetch_block(), 2 * outbox.timeouts.request);
-}
-
 TEST_F(BlockFetchTest, TurnsFromATrickleToAPeerThatWasBusyOnce) {
   add_peer(trickling(block));
   add_peer([honest = serving(block), is_busy = true](const Message& request) mutable -> std::optional<Message> {
@@ -314,34 +287,6 @@ TEST_F(BlockFetchTest, AllMembersTogetherAskAHolderForEachPieceOnce) {
   EXPECT_EQ(requests(lacking, 0), 100);
   EXPECT_EQ(requests(lacking.lowest(20), 0), 100);
   EXPECT_EQ(requests(lacking, 10), 100 * 256);
-}
-
-TEST_F(BlockFetchTest, DoesNotAskAgainAtOnceAfterAPageWithNoNewPart) {
-  int empty_pages = 0;
-  const auto withholding = [&, honest = serving_without_pieces()](const Message& request) -> std::optional<Message> {
-    if (!std::holds_alternative<GetParts>(request)) return honest(request);
-    ++empty_pages;
-    return Parts{block.header.hash()};
-  };
-  add_peer(withholding, Milliseconds{10}, false);
-  add_peer(serving_without_pieces(), Milliseconds{100}, false);
-  fetch_block();
-  EXPECT_EQ(empty_pages, 1);
-}
-
-TEST_F(BlockFetchTest, GetsASpoiledBlockFromAPeerOfTheLastRelease) {
-  hold_block(7);
-  add_peer(serving_without_pieces(), Milliseconds{100}, false);
-  EXPECT_LT(fetch_block(), outbox.timeouts.request);
-}
-
-TEST_F(BlockFetchTest, TurnsToAPeerOfTheLastReleaseIfNoOtherDelivers) {
-  hold_block(7);
-  add_peer([honest = serving(block)](const Message& request) {
-    return std::holds_alternative<GetPieces>(request) ? std::nullopt : honest(request);
-  });
-  add_peer(serving_without_pieces(), Milliseconds{100}, false);
-  EXPECT_LT(fetch_block(), 4 * outbox.timeouts.request);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "log/memory_archive.h"
-#include "protocol/sync/format1_fetch.h"
 #include "protocol/sync/ration.h"
 #include "tests/roster/founders.h"
 #include "tests/support/known_bug.h"
@@ -204,27 +203,6 @@ TEST_F(PeersTest, ACrowdThatNeverGreetsDoesNotCutShortTheHandshakeOfAnotherProvi
   peers.on_opened({.link = {0}, .from = parse_ip("192.0.2.1")});
   for (std::uint64_t guest = 1; guest < 600; ++guest) peers.on_opened({.link = {guest}});
   EXPECT_TRUE(peers.all().contains({0}));
-}
-
-TEST_F(PeersTest, AnEpochOfFormat1ComesWholeFromItsOnlyHolderThoughThatIsSlow) {
-  constexpr std::uint32_t kPages = 8;
-  constexpr LinkId kHolder{kHosted};
-  for (std::uint32_t relay = kHosted; relay < 200; ++relay) dial_in({relay}, key_of(relay));
-  MemoryArchive archive;
-  archive.commit(std::array{write_of(Table::kCommittee, filed_under(1, {}), CommitteeKeys{})});
-  Format1Fetch fetch(outbox, peers, archive, {}, kHolder, {1});
-  std::uint32_t served = 0;
-  for (outbox.end(); served < kPages && !fetch.advance();) {
-    const Effects effects = outbox.end();
-    outbox.begin({{}, outbox.now.steady + Seconds{1}});
-    for (const auto& [link, message] : effects.sends) {
-      const auto request = std::get<GetState>(decode<Message>(*message));
-      if (link == kHolder) served = request.page + 1;
-      fetch.on_message(link, link == kHolder ? Message(StatePage{request.epoch, request.page, Bytes(kPageBytes)})
-                                             : Message(Unavailable{request.epoch}));
-    }
-  }
-  EXPECT_EQ(served, kPages);
 }
 
 TEST_F(PeersTest, ASeatIsCreditedOnlyForAProofThatWasMadeForThatEndOfThatLink) {

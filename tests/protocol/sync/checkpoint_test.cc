@@ -5,6 +5,7 @@
 
 #include "log/replay.h"
 #include "protocol/common/messages.h"
+#include "protocol/common/pieces.h"
 #include "protocol/protocol.h"
 #include "protocol/sync/checkpoint.h"
 #include "tests/log/chain.h"
@@ -67,6 +68,9 @@ TEST(Checkpoints, ReplayingTheTrueLogDoesNotVouchForAForgedSkip) {
   const auto say = [&](const Message& message) { events.emplace_back(Received{{1}, encode(message)}); };
   const auto answer = [&](const Message& message) {
     const Archive& log = truth.archive;
+    const auto pieced = [&](Epoch epoch) {
+      return PiecedBlock(std::make_shared<const Block>(*log.load<Block>(Table::kBlock, epoch)));
+    };
     if (const auto* asked = std::get_if<GetHandovers>(&message)) {
       say(Handovers{load_handovers(truth.network->genesis, forgery.archive, asked->epoch, kForged),
                     forgery.archive.load<Decision>(Table::kDecision, kForged)});
@@ -77,8 +81,13 @@ TEST(Checkpoints, ReplayingTheTrueLogDoesNotVouchForAForgedSkip) {
       Outline outline{block.header};
       for (const Section section : kSections) outline.slots[section] = slots_of(block.body[section]);
       say(outline);
-    } else if (const auto* parts = std::get_if<GetParts>(&message)) {
-      say(Parts{parts->block, log.load<Block>(Table::kBlock, parts->epoch)->body});
+    } else if (const auto* tags = std::get_if<GetPieceTags>(&message)) {
+      say(PieceTags{tags->block, tags->salt, pieced(tags->epoch).tags(tags->salt)});
+    } else if (const auto* pieces = std::get_if<GetPieces>(&message)) {
+      Pieces reply{pieces->block};
+      for (const WantedPiece& each : pieces->pieces)
+        reply.pieces.push_back(pieced(pieces->epoch).piece(each, pieces->salt));
+      say(reply);
     } else if (const auto* seal = std::get_if<GetSeal>(&message)) {
       say(Sealed{*log.load<Seal>(Table::kSeal, seal->epoch), *log.load<Openings>(Table::kOpenings, seal->epoch)});
     }

@@ -1,4 +1,4 @@
-#include "frozen/format1_tools/door.h"
+#include "frozen/program/format1_text.h"
 
 #include <fmt/ranges.h>
 

@@ -1,11 +1,10 @@
-#include "log/past.h"
+#include "frozen/rule_book/rule_book.h"
 
 #include "frozen/format2/relays.h"
 #include "frozen/format2/table.h"
 #include "frozen/rule1/rule1.h"
 #include "frozen/rule2/roster.h"
 #include "frozen/rule3/rule3.h"
-#include "frozen/standing/carry_over.h"
 #include "frozen/standing/rule2.h"
 #include "frozen/standing/rule3.h"
 
@@ -44,7 +43,6 @@ Rules third_rules() {
                 return rule3::explain(parameters.model, kSubjectsOfRule3(auditees), draw, measurements, epoch);
               },
           .changes = {.passes_on_earlier_claims = false},
-          .has_tickets = true,
           .has_short_tags = true};
 }
 
@@ -76,12 +74,13 @@ Rules with_old_rule(auto old_judge, auto old_explain) {
                 expire_stated(roster, before, epoch);
                 rule2::start_afresh(roster, epoch);
               },
-          .upgrade_after = rule2::upgrade_after};
+          .upgrade_after = rule2::upgrade_after,
+          .has_tickets = false};
 }
 
 }  // namespace
 
-std::vector<Rules> old_rules() {
+std::vector<Rules> retired_rules() {
   Rules first = with_old_rule(rule1::judge, rule1::explain);
   first.draw_committee = rule1::draw_committee;
   first.changes.listing.suspended_relays = rule1::suspended_relays;
@@ -92,6 +91,10 @@ std::vector<Rules> old_rules() {
   return {first, with_old_rule(rule2::judge, rule2::explain), third_rules()};
 }
 
-rule4::Standing carried_over(const KeptStanding& kept) { return rule4::carried_over(rule3::recalled(kept)); }
+RuleBook every_version() {
+  RuleBook book = RuleBook::released();
+  std::ranges::move(retired_rules(), book.versions.begin());
+  return book;
+}
 
 }  // namespace driftway

@@ -1,1 +1,0 @@
-driftway_library(format1_tools driftway_files driftway_http driftway_protocol)

@@ -1,0 +1,1 @@
+driftway_library(rule_book driftway_log driftway_rule1 driftway_rule3)

@@ -1,1 +1,0 @@
-driftway_library(quarantine driftway_protocol_sync)
