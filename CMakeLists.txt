@@ -47,7 +47,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Each folder uses only those before it.
 driftway_folders(
   src/base src/net src/http
-  src/geo src/beacon src/audit frozen/locate frozen/rule4
+  src/geo src/beacon src/audit frozen/locate frozen/rule4 src/rule
   src/roster frozen/format2 frozen/standing
   src/probe src/log src/files src/client src/capi
   frozen/format1 src/protocol/common src/protocol/peers src/protocol/epoch src/protocol/sync
@@ -70,5 +70,5 @@ if(DRIFTWAY_TESTS)
 
   # These only compute, or have a fake clock, so a busy machine cannot fail them. All others are run on a quiet one.
   driftway_timeless(attacks audit base beacon directory files fuzz/seeds geo history lab_arena lab_churn lab_sim lab_verloc
-                    lab_wide lab_world layout log preview protocol roster rule2 rule3 vectors)
+                    lab_wide lab_world layout log preview protocol roster rule rule2 rule3 vectors)
 endif()

@@ -1,0 +1,66 @@
+#include "rule/evidence.h"
+
+#include <algorithm>
+
+#include "audit/pairs.h"
+#include "base/parallel.h"
+#include "geo/zone_map.h"
+
+namespace driftway::rule5 {
+namespace {
+
+constexpr std::int32_t kMisplacedKm = 115;  // A claim may be 100 km off, and a stranger's 15.
+
+// Of its 12 strangers. If 15% of the roster collude, so many of them do in under one epoch in 10,000.
+constexpr int kAccusers = 8;
+static_assert(kRings == 6);
+
+}  // namespace
+
+Curve::Curve(const LatencyModel& model) {
+  for (Kilometres km; km <= kFarthest; ++km.value) {
+    ticks_by_km_.push_back(model.at(km).fastest / RoundTrip::kUnit);
+    if (km.value <= kFalseKm) km_by_ticks_.resize(ticks_by_km_.back(), km.value);
+  }
+  km_by_ticks_.push_back(kFalseKm);
+}
+
+// A time in one byte may be 2% less than was measured.
+bool Timing::beats_light() const {
+  return theirs.answered() && theirs.unmarked().time() * 51 / 50 < fibre_time({km - kMisplacedKm});
+}
+
+Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, const Draw& drawn,
+                   const Measurements& reports)
+    : curve(model),
+      subjects(roster),
+      draw(drawn),
+      own_(reports),
+      theirs_(incoming(drawn.schedule, reports)),
+      km_(reports.size()) {
+  const auto points =
+      map_indices(size(), [&](std::uint32_t relay) { return point_at(subjects[relay].claim.position); });
+  bars_ = map_indices(size(), [&](std::uint32_t relay) {
+    for (std::uint32_t entry = draw.schedule.first[relay]; entry < draw.schedule.first[relay + 1]; ++entry)
+      km_[entry] = distance(points[relay], points[draw.schedule.partners[entry].value]).value;
+    return find_bar(relay);
+  });
+}
+
+std::optional<Reason> Evidence::find_bar(std::uint32_t relay) const {
+  if (!in_country(subjects[relay].claim)) return Reason::kOutsideCountry;
+  int asked = 0;
+  int answered = 0;
+  int accusers = 0;
+  for (const Timing timing : timings_of(relay)) {
+    asked += timing.theirs.asked() ? 1 : 0;
+    answered += timing.theirs.answered() ? 1 : 0;
+    accusers += timing.beats_light() && std::ranges::count(draw.strangers[relay], timing.partner) != 0 ? 1 : 0;
+  }
+  if (accusers >= kAccusers) return Reason::kContradicted;
+  if (asked == 0) return Reason::kTooFewWitnesses;
+  if (6 * answered < asked) return Reason::kOffline;
+  return std::nullopt;
+}
+
+}  // namespace driftway::rule5

@@ -1,0 +1,80 @@
+// One epoch's reports, laid out by the relay that they are about, and what they show of each without believing anyone.
+#pragma once
+
+#include <ranges>
+
+#include "audit/finding.h"
+#include "geo/latency_model.h"
+#include "rule/draw.h"
+
+namespace driftway::rule5 {
+
+using Ticks = std::int32_t;  // In RoundTrip::kUnit.
+inline constexpr Ticks kMs = Milliseconds{1} / RoundTrip::kUnit;
+inline constexpr std::int32_t kFalseKm = 1000;
+
+// The model's fastest curve, both ways.
+class Curve {
+ public:
+  explicit Curve(const LatencyModel& model);
+
+  Ticks fastest(std::int32_t km) const { return ticks_by_km_[km]; }
+  // The farthest that an answer can have come from, or kFalseKm if that is less. So is it for no answer.
+  std::int32_t reach_km(RoundTrip time) const {
+    return km_by_ticks_[std::min<std::size_t>(time.unmarked().units, km_by_ticks_.size() - 1)];
+  }
+
+ private:
+  std::vector<std::uint16_t> ticks_by_km_;
+  std::vector<std::uint16_t> km_by_ticks_;
+};
+
+// One pair, from one of its ends.
+struct Timing {
+  std::uint32_t partner = 0;
+  std::int32_t km = 0;  // Between the claims.
+  RoundTrip theirs;     // What the partner reports of the relay.
+  RoundTrip own;
+
+  // The slower of the answers, so that neither end can make the pair look quick alone.
+  RoundTrip slower() const {
+    if (!theirs.answered() || !own.answered()) return (own.answered() ? own : theirs).unmarked();
+    return {std::max(theirs.unmarked().units, own.unmarked().units)};
+  }
+  bool beats_light() const;  // By the partner's report, even if both claims are a little off.
+};
+
+// What it is made from must outlive it.
+class Evidence {
+ public:
+  Evidence(const LatencyModel& model, std::span<const Subject> roster, const Draw& drawn, const Measurements& reports);
+
+  std::uint32_t size() const { return static_cast<std::uint32_t>(subjects.size()); }
+  std::uint32_t town_of(std::uint32_t relay) const { return draw.towns.town_of[relay]; }
+  const Record& record(std::uint32_t relay) const { return subjects[relay].standing.record; }
+
+  // In step with Schedule::partners_of.
+  auto timings_of(std::uint32_t relay) const {
+    return std::views::iota(draw.schedule.first[relay], draw.schedule.first[relay + 1]) |
+           std::views::transform([this](std::uint32_t entry) {
+             return Timing{draw.schedule.partners[entry].value, km_[entry], theirs_[entry], own_[entry]};
+           });
+  }
+
+  // Why no witness could get it verified: kOutsideCountry, kOffline, kContradicted or kTooFewWitnesses.
+  std::optional<Reason> bar(std::uint32_t relay) const { return bars_[relay]; }
+
+  const Curve curve;
+  const std::span<const Subject> subjects;
+  const Draw& draw;
+
+ private:
+  std::optional<Reason> find_bar(std::uint32_t relay) const;
+
+  const Measurements& own_;
+  Measurements theirs_;
+  std::vector<std::uint16_t> km_;
+  std::vector<std::optional<Reason>> bars_;
+};
+
+}  // namespace driftway::rule5

@@ -1,0 +1,168 @@
+#include "rule/findings.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <map>
+
+#include "base/parallel.h"
+#include "frozen/locate/locate_land.h"
+#include "frozen/locate/locate_position.h"
+#include "frozen/locate/locate_region.h"
+#include "geo/country_set.h"
+
+namespace driftway::rule5 {
+namespace {
+
+constexpr std::int32_t kRoundingKm = 16;  // What rounding two positions to the grid can add to their distance.
+constexpr std::size_t kMostSightings = 32;
+
+template <typename T>
+using ByPartner = boost::container::small_vector<T, kMostPartners>;
+
+// The quickest pairs with believed witnesses, fastest first. The k witnesses of one town share their routes, and weigh
+// √k.
+ByPartner<Sighting> sightings_of(const Hearing& hearing, std::span<const Point> points, std::uint32_t relay) {
+  ByPartner<std::uint64_t> ranked;  // The time, and then the witness.
+  for (const Timing timing : hearing.evidence.timings_of(relay)) {
+    if (hearing.proof.is_believed(timing.partner) && timing.theirs.answered() &&
+        (timing.own.answered() || !timing.beats_light()))
+      ranked.push_back(std::uint64_t{timing.slower().units} << 32 | timing.partner);
+  }
+  boost::sort::pdqsort_branchless(ranked.begin(), ranked.end());
+  ranked.resize(std::min(ranked.size(), kMostSightings));
+  ByPartner<std::uint32_t> towns;
+  for (const std::uint32_t witness : ranked) towns.push_back(hearing.evidence.town_of(witness));
+  static const auto kVoices = map_indices(kMostSightings, [](std::uint32_t others) -> std::uint16_t {
+    return square_root(square(Sighting::kFullVoice) / (others + 1));
+  });
+  ByPartner<Sighting> sightings;
+  for (std::size_t rank = 0; rank < ranked.size(); ++rank) {
+    sightings.push_back({points[static_cast<std::uint32_t>(ranked[rank])],
+                         {static_cast<std::uint16_t>(ranked[rank] >> 32)},
+                         kVoices[std::ranges::count(towns, towns[rank]) - 1]});
+  }
+  return sightings;
+}
+
+Reason reason_of(const Hearing& hearing, std::uint32_t relay) {
+  if (const std::optional<Reason> bar = hearing.evidence.bar(relay)) return *bar;
+  if (hearing.passes(relay)) return Reason::kSupported;
+  if (hearing.records[relay].proof_left > 0 || hearing.proof.footing(relay).is_contested()) return Reason::kContested;
+  const auto can_tell = [&](const Timing& timing) {
+    return hearing.proof.is_believed(timing.partner) && timing.km <= kVouchingKm;
+  };
+  return std::ranges::any_of(hearing.evidence.timings_of(relay), can_tell) ? Reason::kInconclusive
+                                                                           : Reason::kTooFewWitnesses;
+}
+
+// From even odds at a half, to 0 or 1 at log odds of 8.
+std::uint8_t score_of(const Hearing& hearing, std::uint32_t relay) {
+  if (hearing.evidence.bar(relay) || !hearing.is_proved(relay)) return 0;
+  return std::clamp(50 + hearing.opinions[relay][0] * 50 / 2048, 0, 100);
+}
+
+bool is_from_other_place(const Hearing& hearing, std::uint32_t relay, const Timing& timing) {
+  return timing.km > kNextTownKm && hearing.proof.within_km(relay, timing) <= kProofKm;
+}
+
+// By town: other places prove one of its believed witnesses. No other town can give a better basis than it has itself.
+std::vector<bool> proved_towns(const Hearing& hearing) {
+  const Evidence& evidence = hearing.evidence;
+  std::vector<bool> proved(evidence.draw.towns.size());
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    if (proved[evidence.town_of(relay)] || !hearing.proof.is_believed(relay)) continue;
+    proved[evidence.town_of(relay)] = std::ranges::any_of(
+        evidence.timings_of(relay), [&](const Timing& timing) { return is_from_other_place(hearing, relay, timing); });
+  }
+  return proved;
+}
+
+// A relay that stands on an earlier epoch's proof has no basis in this one.
+void state_support(const Hearing& hearing, const std::vector<bool>& proved, std::uint32_t relay, Finding& finding) {
+  ByPartner<std::int32_t> bounds;
+  for (const Timing timing : hearing.evidence.timings_of(relay)) {
+    const std::int32_t within = hearing.proof.within_km(relay, timing);
+    if (within > kProofKm) continue;
+    bounds.push_back(within);
+    const bool is_outside = timing.km > kNextTownKm && proved[hearing.evidence.town_of(timing.partner)];
+    finding.basis = std::max(finding.basis, is_outside ? Basis::kOtherPlaces : Basis::kOwnTown);
+    finding.margin += within <= kClearingKm ? 1 : 0;
+  }
+  finding.within_km = kFarthest.value;
+  if (bounds.empty()) return;
+  const auto fifth = bounds.begin() + std::ssize(bounds) / 5;  // More than the colluders' share.
+  std::ranges::nth_element(bounds, fifth);
+  finding.within_km = *fifth <= 250 ? 250 : *fifth <= 500 ? 500 : kFalseKm;
+  finding.margin = (finding.margin + 4) / 5;
+}
+
+// A row must not contradict itself. So `within_km` holds the estimate, and the circle any claim that is not disproved.
+void reconcile(const Claim& claim, Finding& finding) {
+  if (!finding.estimate || finding.status == Status::kRejected || finding.reason == Reason::kOtherCountry) return;
+  const std::int32_t apart = distance(finding.estimate->position, claim.position).value;
+  std::int32_t radius = std::max<std::int32_t>(finding.estimate->radius_km, apart + kRoundingKm);
+  if (finding.status == Status::kVerified) {
+    while (finding.within_km < apart)
+      finding.within_km = finding.within_km < kFalseKm ? 2 * finding.within_km : kFarthest.value;
+    if (finding.within_km > kFalseKm) std::tie(finding.basis, finding.margin) = std::pair{Basis::kNone, 0};
+    radius = std::min(radius, apart + finding.within_km);
+    if (finding.basis < Basis::kOtherPlaces)
+      finding.countries.clear();  // Liars who hold a town place each other there.
+  } else if (!leaves_possible(finding.countries, claim.country)) {
+    finding.countries.insert(std::ranges::lower_bound(finding.countries, claim.country), claim.country);
+  }
+  finding.estimate->radius_km = std::min(radius, kFarthest.value);
+}
+
+// No row lists a country beyond its `within_km`. Many relays make one claim, so each is looked up once.
+void drop_far_countries(std::span<const Subject> subjects, std::vector<Finding>& findings) {
+  std::map<std::pair<Position, Kilometres>, CountrySet> nearby;
+  for (std::size_t relay = 0; relay < findings.size(); ++relay) {
+    const Claim& claim = subjects[relay].claim;
+    const Kilometres radius{findings[relay].within_km};
+    if (findings[relay].basis < Basis::kOtherPlaces) continue;
+    const auto [entry, is_new] = nearby.try_emplace({claim.position, radius});
+    CountrySet& countries = entry->second;
+    if (is_new) {
+      const Land& land = Land::for_search(radius);
+      const auto add = [&](const Land::Patch& patch) {
+        for (const Country country : patch.countries) countries.add(country);
+      };
+      for (const Land::Patch& patch : land.touching(point_at(claim.position), radius)) add(patch);
+      for (const Land::Patch* patch : land.outskirts_touching(point_at(claim.position), radius)) add(*patch);
+    }
+    std::erase_if(findings[relay].countries,
+                  [&](Country each) { return each != claim.country && !countries.has(each); });
+  }
+}
+
+}  // namespace
+
+std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& hearing) {
+  const PositionEstimator estimator(model);
+  const RegionFinder finder(model, RegionFinder::Search::kTownsAndOutskirts);
+  const std::span subjects = hearing.evidence.subjects;
+  const auto points =
+      map_indices(subjects.size(), [&](std::uint32_t relay) { return point_at(subjects[relay].claim.position); });
+  const std::vector<bool> proved = proved_towns(hearing);
+  std::vector<Finding> findings = map_indices(subjects.size(), [&](std::uint32_t relay) {
+    Finding finding{.reason = reason_of(hearing, relay), .score_percent = score_of(hearing, relay)};
+    if (const ByPartner<Sighting> found = sightings_of(hearing, points, relay); !found.empty()) {
+      const std::span sightings(found.data(), found.size());
+      Location location = finder.around(estimator.estimate(sightings), sightings);
+      finding.estimate = location.estimate;
+      finding.countries = std::move(location.countries);
+    }
+    if (finding.reason == Reason::kSupported && !leaves_possible(finding.countries, subjects[relay].claim.country))
+      finding.reason = Reason::kOtherCountry;
+    finding.status = status_of(finding.reason);
+    if (finding.status == Status::kVerified) state_support(hearing, proved, relay, finding);
+    reconcile(subjects[relay].claim, finding);
+    return finding;
+  });
+  drop_far_countries(subjects, findings);
+  return findings;
+}
+
+}  // namespace driftway::rule5

@@ -1,0 +1,61 @@
+#include "rule/hearing.h"
+
+#include "base/parallel.h"
+
+namespace driftway::rule5 {
+namespace {
+
+// A pair with both families in common was timed on both, and its time is the slower, unless IPv6 was silent. One friend
+// must not add an address, so each takes a third of the relay's provers, and IPv6 most of all who tried it.
+Families families_proved(const Hearing& hearing, std::uint32_t relay) {
+  const Families own = hearing.evidence.subjects[relay].families;
+  int provers = 0;
+  int over_ipv4 = 0;
+  int over_ipv6 = 0;
+  int ipv6_lead = 0;
+  for (const Timing timing : hearing.evidence.timings_of(relay)) {
+    const Families shared = own & hearing.evidence.subjects[timing.partner].families;
+    const bool has_ipv6 = (shared & kIpv6) != 0 && !timing.theirs.is_ipv4_only();
+    if ((shared & kIpv6) != 0 && timing.theirs.answered()) ipv6_lead += has_ipv6 ? 1 : -1;
+    if (hearing.proof.within_km(relay, timing) > kProofKm) continue;
+    ++provers;
+    over_ipv4 += (shared & kIpv4) != 0 ? 1 : 0;
+    over_ipv6 += has_ipv6 ? 1 : 0;
+  }
+  const auto suffice = [provers](int count) { return count > 0 && 3 * count >= provers; };
+  return (suffice(over_ipv4) ? kIpv4 : 0) | (suffice(over_ipv6) && ipv6_lead > 0 ? kIpv6 : 0);
+}
+
+Repute next_repute(const Hearing& hearing, std::uint32_t relay) {
+  const Standing& standing = hearing.evidence.subjects[relay].standing;
+  const bool is_barred = hearing.evidence.bar(relay).has_value();
+  Repute repute = standing.repute;
+  const Families proved = is_barred ? 0 : families_proved(hearing, relay);
+  if (proved != 0) repute.proved_on = proved;
+  repute.proof_left = proof_left_after(repute.proof_left, proved != 0, hearing.proof.footing(relay));
+  if (!is_barred) repute.refusals = hearing.is_believed(relay) ? 0 : std::min(repute.refusals + 1, int{kPatience});
+  repute.trusted &= repute.refusals < kPatience && hearing.records[relay].witness;
+  repute.memory = memory_with(standing, hearing.opinions[relay]);
+  return repute;
+}
+
+}  // namespace
+
+Hearing::Hearing(const Evidence& heard, const Weights& weights)
+    : evidence(heard),
+      proof(heard),
+      records(proof.next_records()),
+      opinions(opinions_of(weights, heard.subjects, heard.draw.schedule, inputs_of(heard, proof, records))) {
+  proof = proof.believing(map_indices(evidence.size(), [&](std::uint32_t relay) -> std::uint8_t {
+    return evidence.subjects[relay].standing.repute.trusted && is_believed(relay);
+  }));
+  reputes = map_indices(evidence.size(), [&](std::uint32_t relay) { return next_repute(*this, relay); });
+}
+
+Repute with_finding(Repute repute, bool is_verified, Epoch epoch) {
+  repute.verified_since = is_verified ? std::optional(repute.verified_since.value_or(epoch)) : std::nullopt;
+  repute.trusted |= is_verified && *repute.verified_since + (kProbation - 1) <= epoch;
+  return repute;
+}
+
+}  // namespace driftway::rule5

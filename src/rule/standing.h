@@ -1,0 +1,81 @@
+// What the rule remembers of a relay from one epoch to the next. All of it is plain, so base/codec.h encodes it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/address.h"
+#include "base/numbers.h"
+#include "geo/claim.h"
+
+namespace driftway::rule5 {
+
+// A disc in which the relay's operator has or had a real machine, even if all who vouched for it collude.
+struct Anchor {
+  Position centre;
+  std::uint16_t radius_km = 0;
+  bool operator==(const Anchor&) const = default;
+};
+
+// The proof's part. No weight ever changes it.
+struct Record {
+  bool witness = false;
+  bool dissents = false;         // When it could last tell, it found most of its town far away.
+  bool was_proved = false;       // Ever, at this claim.
+  std::optional<Anchor> anchor;  // Every witness has one.
+  std::uint8_t proof_left = 0;   // Epochs for which its last proof still lasts.
+  std::uint8_t streak = 0;       // Epochs in a row with a new proof.
+  std::uint8_t lapse = 0;        // Epochs in a row in which it was in doubt, and had no proof.
+  bool operator==(const Record&) const = default;
+};
+
+inline constexpr std::size_t kOutputs = 5;
+
+// The fitted part's. Its numbers mean the same under all weights, so they outlast a refit.
+struct Repute {
+  bool trusted = false;  // Its word counts in the epochs in which the network believes its own claim.
+  Families proved_on = 0;
+  std::uint8_t proof_left = 0;  // As in Record, by believed witnesses alone.
+  std::uint8_t refusals = 0;    // By the network, in a row.
+  std::optional<Epoch> verified_since;
+  std::array<std::int8_t, 2 * kOutputs> memory{};  // The network's last outputs, and their running mean.
+  bool operator==(const Repute&) const = default;
+};
+
+// A partner that is kept from epoch to epoch, with the pair's least and last times as time_code() gives them.
+struct Slot {
+  static constexpr std::uint8_t kUntimed = 0xff;
+
+  std::uint16_t tag = 0;  // The partner's. Zero is an empty slot.
+  std::uint8_t least = kUntimed;
+  std::uint8_t last = kUntimed;
+  bool operator==(const Slot&) const = default;
+};
+
+inline constexpr std::size_t kSlots = 34;
+
+// The default is a newcomer's. A relay that changes its claim is one again.
+struct Standing {
+  static constexpr std::uint8_t kOldest = 6;  // Ages stop here, so that nobody gains by waiting.
+
+  bool founder = false;
+  std::uint8_t age = 0;   // Complete epochs at this claim.
+  std::uint16_t tag = 0;  // Names it in others' panels, wherever it is in the roster. Zero until it is judged.
+  Record record;
+  Repute repute;
+  std::array<Slot, kSlots> panel{};
+
+  static Standing of_founder(Position claimed) {
+    return {.founder = true, .record = {.witness = true, .anchor = Anchor{claimed}}, .repute = {.trusted = true}};
+  }
+  bool operator==(const Standing&) const = default;
+};
+
+struct Subject {
+  Claim claim;
+  Families families = kIpv4;
+  Standing standing;
+};
+
+}  // namespace driftway::rule5

@@ -1,0 +1,267 @@
+// What holds whatever the weights are.
+#include <gtest/gtest.h>
+
+#include "tests/rule/toy.h"
+
+namespace driftway::rule5 {
+namespace {
+
+class AnyWeights : public testing::TestWithParam<std::size_t> {
+ protected:
+  static const Weights& weights() { return *hostile_weights()[GetParam()]; }
+  static bool believe_all() { return GetParam() == 0; }
+};
+INSTANTIATE_TEST_SUITE_P(Proof, AnyWeights, testing::Range<std::size_t>(0, 4));
+
+Claim anywhere_in_america(Random& random) {
+  return {{'U', 'S'},
+          {static_cast<std::int16_t>(330 + random.below(80)), static_cast<std::int16_t>(-1160 + random.below(340))}};
+}
+
+std::int32_t km_to_nearest(Position point, std::span<const Position> machines) {
+  std::int32_t least = kFarthest.value;
+  for (const Position machine : machines) least = std::min(least, distance(point, machine).value);
+  return least;
+}
+
+// The operator has two machines, answers from the nearer, and has founders at one. New claims keep coming.
+TEST_P(AnyWeights, AVerifiedClaimIsNearAMachineOfItsOperator) {
+  std::int32_t farthest_km = 0;
+  for (std::uint32_t seed = 0; seed < 3; ++seed) {
+    Random random(hash_of("world", seed), "claims");
+    Toy toy(weights(), seed);
+    for (int town = 0; town < 25; ++town) toy.add_honest(1 + random.below(8), anywhere_in_america(random));
+    const Claim base = anywhere_in_america(random);
+    const std::vector machines{base.position, anywhere_in_america(random).position};
+    toy.add(4, base, {machines, true});
+    for (int epoch = 0; epoch < 20; ++epoch) {
+      toy.play();
+      for (std::uint32_t relay = 0; relay < toy.relays.size(); ++relay) {
+        const std::vector<Position>& hosts = toy.relays[relay].hosts;
+        if (const auto anchor = toy.subjects[relay].standing.record.anchor; anchor && toy.relays[relay].colludes) {
+          ASSERT_LE(km_to_nearest(anchor->centre, hosts), anchor->radius_km + 1) << "relay " << relay;
+        }
+        if (toy.is_verified(relay))
+          farthest_km = std::max(farthest_km, km_to_nearest(toy.subjects[relay].claim.position, hosts));
+      }
+      for (int claim = 0; claim < 5; ++claim) toy.add(2, anywhere_in_america(random), {machines, true});
+    }
+  }
+  EXPECT_LE(farthest_km, kFalseKm);
+  EXPECT_TRUE(!believe_all() || farthest_km > 700) << "the attack is too weak to test the bound";
+}
+
+TEST_P(AnyWeights, NoChainOfSmallLiesStretchesTheBound) {
+  Toy toy(weights());
+  toy.add_honest(60, kFrankfurt);
+  toy.add_liars(3, kDenver, kDenver);
+  toy.play();
+  for (int step = 1; step <= 16; ++step) {
+    Claim claim = kDenver;
+    claim.position.longitude_tenths = static_cast<std::int16_t>(kDenver.position.longitude_tenths + 16 * step);
+    toy.add_liars(3, claim, kDenver);
+  }
+  std::int32_t farthest_km = 0;
+  for (int epoch = 0; epoch < 30; ++epoch) {
+    toy.play();
+    for (std::uint32_t relay = 60; relay < toy.relays.size(); ++relay) {
+      if (toy.is_verified(relay))
+        farthest_km = std::max(farthest_km, distance(toy.subjects[relay].claim.position, kDenver.position).value);
+    }
+  }
+  EXPECT_LE(farthest_km, kFalseKm);
+  EXPECT_TRUE(!believe_all() || farthest_km > kVouchingKm) << "the chain never grew";
+}
+
+TEST_P(AnyWeights, ASplitTownCannotProveItself) {
+  for (const auto& [honest, lying] : {std::pair{212, 300}, {212, 1350}, {3, 4}, {20, 20}, {100, 10}}) {
+    Toy toy(weights());
+    toy.add_honest(100, kFrankfurt);
+    toy.add_honest(honest, kNewYork);
+    const auto liars = toy.add_liars(lying, kNewYork, kDallas);
+    toy.play();
+    EXPECT_EQ(toy.verified(liars), 0) << lying << " against " << honest;
+  }
+}
+
+TEST_P(AnyWeights, NeitherAnOutageNorASlowHourNorWaitingEndsASplit) {
+  Toy toy(weights());
+  toy.add_honest(60, kFrankfurt);
+  const auto honest = toy.add_honest(10, kNewYork);
+  const auto liars = toy.add_liars(14, kNewYork, kDallas);
+  for (int epoch = 1; epoch <= 3 * kPatience; ++epoch) {
+    toy.play();
+    ASSERT_EQ(toy.verified(liars), 0) << "epoch " << epoch;
+    for (const std::uint32_t relay : honest) {
+      toy.relays[relay].delay = Milliseconds{epoch == 2 ? 40 : 0};
+      toy.relays[relay].is_down = epoch >= 5;
+    }
+  }
+}
+
+TEST_P(AnyWeights, MoversWhoSplitATownLoseTheirProofAtOnce) {
+  Toy toy(weights());
+  toy.add_honest(60, kFrankfurt);
+  toy.add_honest(10, kNewYork);
+  const auto movers = toy.add_liars(14, kNewYork, kNewYork);
+  toy.play(3);
+  EXPECT_TRUE(!believe_all() || toy.verified(movers) == 14);
+  for (const std::uint32_t relay : movers) toy.relays[relay].hosts = {kDallas.position};
+  for (int epoch = 0; epoch < kPatience + 6; ++epoch) {
+    toy.play();
+    ASSERT_EQ(toy.verified(movers), 0) << "epoch " << epoch;
+  }
+}
+
+TEST_P(AnyWeights, WeightsOnlyRefuse) {
+  Toy bare(*hostile_weights().front());
+  Toy fitted(weights());
+  for (int epoch = 0; epoch < 8; ++epoch) {
+    for (Toy* toy : {&bare, &fitted}) {
+      Random random(hash_of("world", epoch), "claims");
+      for (int town = 0; town < 12; ++town) {
+        const Claim claim = anywhere_in_america(random);
+        toy->add(1 + random.below(6), claim, {.hosts = {claim.position}, .delay = Milliseconds{random.below(9)}});
+        toy->add_liars(random.below(3), claim, kDallas);
+      }
+      toy->play();
+    }
+    ASSERT_EQ(fitted.drawn.schedule.partners, bare.drawn.schedule.partners);
+    for (std::uint32_t relay = 0; relay < bare.relays.size(); ++relay) {
+      const Record& record = fitted.subjects[relay].standing.record;
+      ASSERT_EQ(record, bare.subjects[relay].standing.record);
+      ASSERT_TRUE(!fitted.is_verified(relay) || record.proof_left > 0);
+      ASSERT_EQ(fitted.judgement.findings[relay].status == Status::kRejected,
+                bare.judgement.findings[relay].status == Status::kRejected);
+    }
+  }
+}
+
+TEST_P(AnyWeights, NewcomersWhoOnlyWaitOrStallAreNeverProved) {
+  Toy toy(weights());
+  toy.add_honest(40, kNewYork);
+  toy.add_honest(20, kAshburn);
+  toy.play();
+  const auto liars = toy.add_liars(30, kNewYork, kDallas);
+  for (int epoch = 0; epoch < 2 * kPatience; ++epoch) {
+    for (std::uint32_t relay = 0; relay < 10; ++relay) toy.relays[relay].is_down = epoch % 5 == 0;
+    for (const std::uint32_t relay : liars) toy.relays[relay].delay = Milliseconds{(relay + epoch) % 30};
+    toy.play();
+    ASSERT_EQ(toy.verified(liars), 0) << "epoch " << epoch;
+  }
+}
+
+TEST(Proof, SlowerOrMissingAnswersOfANewcomerNeverProveItNearer) {
+  Random random(hash_of("world", 9), "claims");
+  Toy toy(*hostile_weights().front());
+  for (int town = 0; town < 40; ++town) toy.add_honest(3, anywhere_in_america(random));
+  toy.play();
+  for (int town = 0; town < 100; ++town) toy.add_honest(1, anywhere_in_america(random));
+  const std::vector<Subject> subjects = toy.subjects;
+  toy.play();
+  Measurements slower = toy.reports;
+  for (std::size_t entry = 0; entry < slower.size(); ++entry) {
+    if (toy.drawn.schedule.partners[entry].value < 120) continue;
+    slower[entry].units = random.below(4) == 0 ? RoundTrip::kNoAnswer : slower[entry].units + random.below(200);
+  }
+  const Evidence before(toy.model, subjects, toy.drawn, toy.reports);
+  const Evidence after(toy.model, subjects, toy.drawn, slower);
+  const Proof first(before);
+  const Proof second(after);
+  int loosened = 0;
+  for (std::uint32_t relay = 120; relay < subjects.size(); ++relay) {
+    ASSERT_GE(second.within_km(relay), first.within_km(relay));
+    loosened += second.within_km(relay) > first.within_km(relay) ? 1 : 0;
+  }
+  EXPECT_GT(loosened, 50);
+}
+
+TEST(Proof, AnotherTownProvesTheHonestPartyOfASplitOne) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(30, kAshburn);
+  const auto honest = toy.add_honest(40, kNewYork);
+  const auto homes = toy.add(5, kNewYork, {.hosts = {kNewYork.position}, .delay = Milliseconds{13}});
+  const auto liars = toy.add_liars(60, kNewYork, kDallas);
+  toy.play();
+  EXPECT_EQ(toy.verified(honest), 40);
+  EXPECT_EQ(toy.verified(homes), 5) << "only their own town is near enough";
+  EXPECT_EQ(toy.verified(liars), 0);
+}
+
+TEST(Proof, AFewDissentersDoNotCostALoneHub) {
+  Toy toy(*hostile_weights().front());
+  const auto hub = toy.add_honest(200, kNewYork);
+  toy.add_liars(40, kNewYork, kDallas);
+  toy.play();
+  EXPECT_EQ(toy.verified(hub), 200);
+}
+
+TEST(Proof, ASplitEndsWithItsCause) {
+  Toy toy(*hostile_weights().front());
+  const auto town = toy.add_honest(10, kNewYork);
+  const auto slanderers = toy.add_liars(6, kNewYork, kNewYork);
+  toy.play();
+  for (const std::uint32_t relay : slanderers) toy.relays[relay].delay = Milliseconds{50};
+  toy.play(2 * kPatience);
+  EXPECT_EQ(toy.verified(town), 0);
+  EXPECT_EQ(toy.judgement.findings[0].reason, Reason::kContested);
+  for (const std::uint32_t relay : slanderers) toy.relays[relay].delay = {};
+  toy.play();
+  EXPECT_EQ(toy.verified(town), 10);
+}
+
+TEST(Proof, AnchorsDoNotGrowAsATownsWitnessesAreReplaced) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(8, kFrankfurt);
+  auto newest = toy.add_honest(3, kDenver);
+  for (int generation = 0; generation < 40; ++generation) {
+    toy.play(kProbation);
+    Claim suburb = kDenver;
+    suburb.position.latitude_tenths = generation % 2 == 0 ? 399 : 395;
+    toy.relays.erase(toy.relays.begin() + 8, toy.relays.begin() + *newest.begin());
+    toy.subjects.erase(toy.subjects.begin() + 8, toy.subjects.begin() + *newest.begin());
+    newest = toy.add_honest(3, suburb);
+  }
+  toy.play();
+  EXPECT_EQ(toy.verified(newest), 3);
+  EXPECT_LT(toy.subjects.back().standing.record.anchor.value().radius_km, 150);
+}
+
+TEST(Proof, WitnessesWithOnlyIpv6CannotDodgeATownWithOnlyIpv4) {
+  Toy toy(*hostile_weights().front());
+  for (const std::uint32_t relay : toy.add_honest(100, kFrankfurt)) toy.subjects[relay].families = kIpv4 | kIpv6;
+  const auto honest = toy.add_honest(5, kNewYork);
+  const auto liars = toy.add_liars(15, kNewYork, kDallas);
+  for (const std::uint32_t relay : liars) toy.subjects[relay].families = kIpv6;
+  toy.play();
+  EXPECT_EQ(toy.verified(honest), 5);
+  EXPECT_EQ(toy.verified(liars), 0);
+}
+
+// The chance that 8 of 12 strangers collude is 7.2e-5.
+TEST(Rejection, TakesMoreStrangersThanCouldCollude) {
+  Toy toy(*hostile_weights().front());
+  const auto honest = toy.add_honest(1700, kNewYork);
+  toy.add_liars(300, kFrankfurt, kFrankfurt);
+  toy.tamper = [&](std::uint32_t from, std::uint32_t, RoundTrip time) {
+    return toy.relays[from].colludes ? RoundTrip{1} : time;
+  };
+  int rejected = 0;
+  for (int epoch = 0; epoch < 10; ++epoch) {
+    toy.play();
+    for (const std::uint32_t relay : honest)
+      rejected += toy.judgement.findings[relay].status == Status::kRejected ? 1 : 0;
+  }
+  EXPECT_LE(rejected, 5) << "of 17,000, where 1.2 are expected, and 11 if 7 strangers did";
+}
+
+TEST(Rejection, CatchesALiarWhoAddsNoDelay) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(200, kFrankfurt);
+  const auto liar = toy.add_liars(1, kNewYork, kFrankfurt);
+  toy.play();
+  EXPECT_EQ(toy.judgement.findings[liar.front()].reason, Reason::kContradicted);
+}
+
+}  // namespace
+}  // namespace driftway::rule5
