@@ -2,6 +2,7 @@
 driftway_folders(
   world
   wide
+  train
   wire
   tricks
   sim

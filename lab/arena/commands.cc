@@ -144,8 +144,13 @@ CLI::App& add_command(CLI::App& program, const std::string& name, const std::str
   command.add_option("--relays", options->first.relays)->check(CLI::Range(100, 100'000));
   add_world_options(command, options->first.settings, options->mesh);
   command.add_option("--rules", options->rule.version.value, "The version of the rules to play")
-      ->check(CLI::Range(1, int{kNewestRules.value}));
-  command.add_option("--switch-at", options->rule.switch_at, "The epoch from which the newest version takes over")
+      ->check(CLI::Range(1, int{kRule5.value}));
+  command
+      .add_option_function<std::string>(
+          "--weights", [options](const std::string& path) { options->rule.weights = read_weights(path); },
+          "Output of lab.train, for version 5")
+      ->needs("--rules");
+  command.add_option("--switch-at", options->rule.switch_at, "The epoch from which version 4 takes over, or 5 after 4")
       ->needs("--rules");
   CLI::Option* verloc =
       command.add_option("--verloc", options->rule.verloc_threshold, "Play VerLoc at this threshold; 0.2 is published")

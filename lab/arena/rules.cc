@@ -96,6 +96,9 @@ class ProgramRule final : public Rule {
 std::unique_ptr<Rule> RuleChoice::make() const {
   if (verloc_threshold) return std::make_unique<VerlocRule>(*verloc_threshold);
   if (!split(program, ' ').empty()) return std::make_unique<ProgramRule>(program);
+  if (version == kRule5) return std::make_unique<Rule5>(weights ? *weights : rule5::Weights::shipped());
+  if (version == kNewestRules && switch_at != 0)
+    return std::make_unique<SwitchTo5>(Epoch{switch_at}, weights ? *weights : rule5::Weights::shipped());
   return std::make_unique<BuiltInRule>(version, switch_at == 0 ? std::nullopt : std::optional(Epoch{switch_at}));
 }
 

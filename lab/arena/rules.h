@@ -1,14 +1,17 @@
 // The rules that the arena can play.
 #pragma once
 
-#include "lab/world/play.h"
+#include "lab/arena/rule5.h"
 
 namespace driftway::arena {
+
+inline constexpr RuleVersion kRule5{5};
 
 // With no threshold or program, it is a rule of this build.
 struct RuleChoice {
   RuleVersion version = kNewestRules;
-  std::uint32_t switch_at = 0;  // The epoch from which the newest version takes over, if any.
+  std::uint32_t switch_at = 0;  // The epoch from which version 4 takes over, if any, or 5 if `version` is 4.
+  std::shared_ptr<const rule5::Weights> weights;  // For version 5, in place of the shipped ones.
   std::optional<double> verloc_threshold;
   std::string program;  // A path, and any arguments that come before `schedule` or `judge`, between spaces.
 

@@ -1,0 +1,179 @@
+// A C library that plays a lesson through the rule's own schedule, proof and inputs. frames.py reads what it writes.
+#include <cmath>
+
+#include "base/parallel.h"
+#include "lab/train/lessons.h"
+#include "log/report.h"
+#include "rule/panels.h"
+#include "rule/rule5.h"
+
+namespace driftway::train {
+namespace {
+
+constexpr std::size_t kMostRelays = 9216;
+constexpr std::size_t kChunk = 16;  // Each relay's pairs are padded to whole chunks.
+constexpr std::size_t kMostChunks = 6 * kMostRelays;
+
+struct FramePair {
+  rule5::PairCode code{};
+  std::int16_t partner = -1;
+  std::uint8_t mirror = 0;    // The same pair's place among the partner's.
+  std::uint8_t floor = 0xff;  // The least delay that colluders could give it, or this if they have no say in it.
+};
+
+struct FrameRelay {
+  std::array<std::int8_t, rule5::kFacts> facts;
+  std::uint8_t label;
+  bool colludes;
+  std::int32_t town;
+  std::int32_t country;
+  std::int32_t first_chunk;
+  std::int32_t earlier_row;  // In the last frame, or -1 if it is new.
+  std::int32_t lie_km;
+  std::int32_t line_us;
+  std::int32_t opinion;  // The first output of the network in integers, if the course has weights.
+};
+
+// One epoch.
+struct Frame {
+  std::int32_t relay_count;
+  std::int32_t chunk_count;
+  std::array<FrameRelay, kMostRelays> relays;
+  std::array<std::int32_t, kMostChunks> owners;
+  std::array<FramePair, kMostChunks * kChunk> pairs;
+};
+
+class Course {
+ public:
+  Course(std::uint64_t seed, const Syllabus& syllabus, ByteView weights)
+      : seed_(seed), lesson_(lesson_of(seed, syllabus)), name_(lesson_->name()) {
+    if (!weights.empty()) weights_ = rule5::Weights::from_file(weights);
+  }
+
+  const std::string& name() const { return name_; }
+
+  // Skips incomplete epochs, as the rule does.
+  bool next(Frame& frame) {
+    while (epoch_++ < lesson_->epochs()) {
+      enrol(lesson_->advance());
+      const rule5::Draw draw = rule5::draw(subjects_, hash_of("lesson beacon", seed_, epoch_));
+      Measurements reports = lesson_->measure(draw.schedule);
+      static const auto kRounded = map_indices(1 << 16, [](std::uint16_t units) { return in_one_byte({units}); });
+      for (RoundTrip& time : reports) time = kRounded[time.units];
+      if (!rule5::is_complete(draw.schedule, reports)) continue;
+      write(rule5::Evidence(model_, subjects_, draw, reports), frame);
+      return true;
+    }
+    return false;
+  }
+
+ private:
+  struct Member {
+    wide::Truth truth;
+    rule5::Standing standing;
+    std::int32_t row = -1;
+  };
+
+  void enrol(std::span<const wide::Truth> cast) {
+    members_.resize(cast.size());
+    subjects_.clear();
+    listed_.clear();
+    for (std::size_t relay = 0; relay < cast.size(); ++relay) {
+      const wide::Truth& truth = cast[relay];
+      Member& member = members_[relay];
+      if (!member.truth.listed || member.truth.generation != truth.generation || member.truth.claim != truth.claim)
+        member = {.standing = truth.founder ? rule5::Standing::of_founder(truth.claim.position) : rule5::Standing{}};
+      member.truth = truth;
+      if (!truth.listed) continue;
+      subjects_.push_back({.claim = truth.claim, .standing = member.standing});
+      listed_.push_back(&member);
+    }
+  }
+
+  void write(const rule5::Evidence& evidence, Frame& frame) {
+    const Schedule& schedule = evidence.draw.schedule;
+    const rule5::Proof proof(evidence);
+    const std::vector<rule5::Record> records = proof.next_records();
+    const rule5::Inputs inputs = inputs_of(evidence, proof, records);
+    const std::vector<rule5::Standing> standings = aged_standings(evidence);
+    const std::vector<rule5::Opinion> opinions =
+        weights_ ? opinions_of(*weights_, subjects_, schedule, inputs) : std::vector<rule5::Opinion>(evidence.size());
+    const Measurements floors = lesson_->floors(schedule);
+    std::vector<std::uint8_t> met(evidence.size());
+    frame.relay_count = static_cast<std::int32_t>(evidence.size());
+    frame.chunk_count = 0;
+    for (std::uint32_t row = 0; row < evidence.size(); ++row) {
+      Member& member = *listed_[row];
+      frame.relays.at(row) = {inputs.facts[row],
+                              std::to_underlying(member.truth.label),
+                              member.truth.colludes,
+                              static_cast<std::int32_t>(inputs.groups[row][0]),
+                              static_cast<std::int32_t>(inputs.groups[row][1]),
+                              frame.chunk_count,
+                              std::exchange(member.row, row),
+                              static_cast<std::int32_t>(member.truth.lie_km),
+                              static_cast<std::int32_t>(1000 * member.truth.line_ms),
+                              opinions[row][0]};
+      std::size_t place = frame.chunk_count * kChunk;
+      for (std::uint32_t entry = schedule.first[row]; const rule5::Timing timing : evidence.timings_of(row)) {
+        FramePair& pair = frame.pairs.at(place++);
+        pair = {inputs.pairs[entry], static_cast<std::int16_t>(timing.partner), met[timing.partner]++};
+        if (floors[entry].answered())
+          pair.floor = timing_code(evidence.curve, timing.km, floors[entry]) % rule5::PairCode::kDelays;
+        if (member.truth.colludes && listed_[timing.partner]->truth.colludes) pair.floor = 0;
+        ++entry;
+      }
+      while (place % kChunk != 0) frame.pairs.at(place++) = {};
+      while (frame.chunk_count * kChunk < place) frame.owners.at(frame.chunk_count++) = static_cast<std::int32_t>(row);
+      member.standing = standings[row];
+      member.standing.record = records[row];
+      member.standing.repute.memory = memory_with(subjects_[row].standing, opinions[row]);
+    }
+  }
+
+  std::uint64_t seed_;
+  std::unique_ptr<Lesson> lesson_;
+  std::string name_;
+  std::unique_ptr<const rule5::Weights> weights_;
+  LatencyModel model_ = LatencyModel::built_in();
+  std::uint32_t epoch_ = 0;
+  std::vector<Member> members_;
+  std::vector<Member*> listed_;
+  std::vector<rule5::Subject> subjects_;
+};
+
+// No exception may cross into Python.
+template <typename Work>
+std::invoke_result_t<Work> reported(const Work& work) try {
+  return work();
+} catch (const std::exception& error) {
+  fmt::print(stderr, "frames: {}\n", error.what());
+  return {};
+}
+
+}  // namespace
+
+extern "C" {
+
+std::size_t frame_size() { return sizeof(Frame); }
+
+// Empty paths give no mesh, and so only drawn routes. The result is never freed.
+void* read_syllabus(const char* hosts, const char* rtts, std::uint32_t most_relays) {
+  return reported([&] { return new Syllabus{MeshFiles{hosts, rtts}.read(), most_relays}; });
+}
+
+void* begin_course(std::uint64_t seed, const void* syllabus, const std::uint8_t* weights, std::size_t size) {
+  return reported([&] { return new Course(seed, *static_cast<const Syllabus*>(syllabus), {weights, size}); });
+}
+
+const char* course_name(const void* course) { return static_cast<const Course*>(course)->name().c_str(); }
+
+bool next_frame(void* course, void* frame) {
+  return reported([&] { return static_cast<Course*>(course)->next(*static_cast<Frame*>(frame)); });
+}
+
+void end_course(void* course) { delete static_cast<Course*>(course); }
+
+}  // extern "C"
+
+}  // namespace driftway::train

@@ -1,0 +1,50 @@
+"""What the fit asks of the network."""
+
+import torch
+from torch import Tensor
+from torch.nn.functional import smooth_l1_loss, softplus
+
+from .batch import MOST_FRAMES, Batch
+from .frames import FALSE, HONEST, PROVED
+
+FEWEST_FALSE = 60  # Fewer false claims count as so many.
+SIDE = 0.1
+
+
+def by_frame(batch: Batch, columns: list[Tensor]) -> Tensor:
+    members = batch.groups[2] == torch.arange(MOST_FRAMES, device=batch.known.device)[:, None]
+    return torch.stack(columns) @ members.float().T
+
+
+@torch.compile(dynamic=False)
+def loss_of(batch: Batch, opinions: Tensor, price: Tensor) -> tuple[Tensor, Tensor]:
+    """The loss, and by frame: its main part, and the shares of the honest proved and verified and of the false.
+
+    The proof refuses the unproved anyway, so they matter only a little, as witnesses. An honest one matters least,
+    since a liar can look just like it.
+    """
+    label, colludes, lie_km, line_ms = batch.truth
+    honest, false, proved = (label == HONEST).float(), (label == FALSE).float(), batch.known[:, PROVED]
+    verdict, far, colluding, distance, line = opinions.unbind(1)
+    side = softplus(far) - far * (lie_km > 1000) + 0.3 * (softplus(colluding) - colluding * colludes)
+    side = side + 0.2 * smooth_l1_loss(distance, torch.log1p(lie_km / 300), reduction="none", beta=0.5)
+    side = side + 0.3 * smooth_l1_loss(line, torch.log1p(line_ms / 3), reduction="none", beta=0.3) * (lie_km < 1000)
+    passes = proved * (verdict > 0)
+    missed, accepted, side, relays, honests, falses, *counts = by_frame(
+        batch,
+        [
+            softplus(-verdict) * honest * (0.03 + 0.97 * proved),
+            softplus(verdict) * false * (0.15 + 0.85 * proved),
+            side,
+            torch.ones_like(honest),
+            honest,
+            false,
+            *(honest * proved, honest * passes, false * proved, false * passes),
+        ],
+    )
+    honests = honests.clamp(min=1)
+    main = missed / honests + price * accepted / falses.clamp(min=FEWEST_FALSE)
+    weight = (relays / 9000).sqrt()
+    loss = ((main / (1 + main.detach() / 2) + SIDE * side / relays.clamp(min=1)) * weight).sum()
+    shares = [count / of for count, of in zip(counts, 2 * [honests] + 2 * [falses.clamp(min=200)], strict=True)]
+    return loss, torch.stack([main, *shares], 1).detach()

@@ -1,0 +1,144 @@
+"""src/rule/network.cc in floats, and the file that it reads."""
+
+import ctypes
+import hashlib
+
+import torch
+from torch import Tensor
+from torch.nn.functional import hardtanh, linear
+
+from .batch import MEMORY, Batch
+from .counts import FULL, ByLibrary, by_products, shapes_of
+from .frames import FACTS
+
+ROUNDS, STATE, COUNTS, HIDDEN, VOTES_OF, OUTPUTS = 5, 64, 64, 96, (16, 8, 8), MEMORY // 2
+VOTES = sum(VOTES_OF)
+DISTANCES, DELAYS = 16, 32
+Layers = dict[str, Tensor]
+
+
+def ramps(steps: Tensor, last: int, count: int) -> Tensor:
+    """Each rises from 0 to 1 over its own part of the steps."""
+    return (steps[:, None] * (count / last) - torch.arange(count)).clamp(0, 1)
+
+
+def tents(steps: Tensor, peaks: list[int]) -> Tensor:
+    rises = torch.stack([((steps - a) / (b - a)).clamp(0, 1) for a, b in zip(peaks, peaks[1:], strict=False)], 1)
+    return torch.cat([torch.ones(len(steps), 1), rises], 1) - torch.cat([rises, torch.zeros(len(steps), 1)], 1)
+
+
+def bases() -> list[Tensor]:
+    """Each of PairCode's tables is fitted as a sum of smooth shapes, so that a rare row follows its neighbours."""
+    distance, delay = torch.arange(DISTANCES * DELAYS) // DELAYS, torch.arange(DISTANCES * DELAYS) % DELAYS
+    timed = (delay < DELAYS - 1)[:, None]
+    crossed = tents(distance, [0, 4, 7, 11, 15])[:, :, None] * tents(delay, [0, 6, 11, 16, 21, 30])[:, None]
+    timing = [ramps(distance, 15, 15) - 0.4, (ramps(delay, 30, 20) - 0.4) * timed, crossed.flatten(1) * timed, ~timed]
+    kind, too_fast = torch.arange(40) // 2, torch.arange(40) % 2
+    both = (kind >= 9)[:, None]
+    reports = [kind[:, None] == torch.arange(1, 9), (ramps(kind - 9, 10, 6) - 0.5) * both, too_fast[:, None]]
+    past = torch.arange(73) - 1
+    kept = (past >= 0)[:, None]
+    change = [kept, ramps(past // 6 - 4, 7, 5) * kept, ramps(4 - past // 6, 4, 2) * kept]
+    change += [ramps(past % 6 - 2, 3, 2) * kept, ramps(2 - past % 6, 2, 1) * kept]
+    relation = [torch.arange(16)[:, None] >> torch.arange(4) & 1]
+    return [torch.cat([part.float() for part in table], 1) for table in (timing, reports, change, relation)]
+
+
+def normalised(state: Tensor) -> Tensor:
+    return state * torch.rsqrt(torch.linalg.vecdot(state, state)[:, None] / STATE + 0.01)
+
+
+def log_of_count(count: Tensor) -> Tensor:
+    return torch.log(count + 0.25).mul(0.5).sub_(0.5)
+
+
+def through(w: Layers, name: str, values: Tensor, most: float | None = None) -> Tensor:
+    """From 0 to `most`, if that is given. The integers also end at 16 either way, which no fit comes near."""
+    sums = linear(values, w[name], w[name + "_bias"])
+    return sums if most is None else hardtanh(sums, 0, most)
+
+
+def speak(w: Layers, state: Tensor) -> tuple[Tensor, Tensor, Tensor, Tensor]:
+    x = normalised(state)
+    return x, through(w, "listener", x), through(w, "speaker", x), through(w, "credit", x, FULL)
+
+
+def change(w: Layers, x: Tensor, heard: Tensor, groups: Tensor) -> Tensor:
+    counts = [heard]
+    for group, votes, scale in zip(groups, through(w, "vote", x, FULL).split(VOTES_OF, 1), (1, 1, 64), strict=True):
+        sums = votes.new_zeros(len(votes), votes.shape[1]).index_add_(0, group, votes, alpha=1 / scale)
+        counts.append(sums.index_select(0, group))
+    return through(w, "down", through(w, "up", torch.cat([x, *map(log_of_count, counts)], 1), 16))
+
+
+@torch.compile(dynamic=False)
+def round_by_products(w: Layers, state: Tensor, batch: Batch, shapes: Tensor) -> Tensor:
+    x, *speech = speak(w, state)
+    return state + change(w, x, by_products(batch, shapes, w["tables"].T, *speech), batch.groups)
+
+
+class Network(torch.nn.Module):
+    def __init__(self, device: torch.device) -> None:
+        super().__init__()
+        self.basis = torch.block_diag(*bases()).to(device)
+        self.narrow = self.basis.to(torch.bfloat16 if device.type == "cuda" else torch.float32)
+        self.turns = self.narrow.roll(-1, 0) - self.narrow.roll(1, 0)
+        self.w = torch.nn.ParameterDict()
+        self.add("first", 1, FACTS + MEMORY, STATE, 1.5)
+        self.add("tables", ROUNDS, self.basis.shape[1], COUNTS, 1.5, bias=None)
+        self.add("listener", ROUNDS, STATE, COUNTS, 0.2, bias=0.1)
+        self.add("speaker", ROUNDS, STATE, COUNTS, 0.2)
+        self.add("credit", ROUNDS, STATE, COUNTS, 0.2, bias=0.6)
+        self.add("vote", ROUNDS, STATE, VOTES, 0.4, bias=0.3)
+        self.add("up", ROUNDS, STATE + COUNTS + VOTES, HIDDEN, 1)
+        self.add("down", ROUNDS, HIDDEN, STATE, 0.6)
+        self.add("last", 1, STATE, OUTPUTS, 0.5)
+        self.to(device)
+
+    def add(self, name: str, count: int, inputs: int, outputs: int, gain: float, bias: float | None = 0) -> None:
+        self.w[name] = torch.nn.Parameter(torch.randn(count, outputs, inputs) * gain / inputs**0.5)
+        if bias is not None:
+            self.w[name + "_bias"] = torch.nn.Parameter(torch.full((count, outputs), float(bias)))
+
+    def forward(self, batch: Batch, library: ctypes.CDLL | None, nudges: Tensor | None = None) -> Tensor:
+        """Without the library it goes by products of matrices, as suits a graphics card."""
+        state = batch.known @ self.w["first"][0].T + self.w["first_bias"]
+        rounds = {name: each.unbind() for name, each in self.w.items() if len(each) == ROUNDS}
+        shapes = None if library else shapes_of(batch.codes, self.narrow, self.turns, nudges)
+        for w in ({name: each[number] for name, each in rounds.items()} for number in range(ROUNDS)):
+            if shapes is not None:
+                state = round_by_products(w, state, batch, shapes)
+                continue
+            x, *speech = speak(w, state)
+            heard = ByLibrary.apply(library, batch, nudges, self.basis @ w["tables"].T, *speech)
+            state = state + change(w, x, heard, batch.groups)
+        return (normalised(state) @ self.w["last"][0].T + self.w["last_bias"]).clamp(-16, 16)
+
+    def file(self, bar: float) -> bytes:
+        """As src/rule/weights.h lays it out. A claim is believed if its log odds are over `bar`."""
+        w = {name: each.detach().cpu().clone() for name, each in self.w.items()}
+        w["last_bias"][0, 0] -= bar
+
+        def layer(name: str, number: int = 0) -> list[Tensor]:
+            return [w[name][number] * 1024, w[name + "_bias"][number] * 256]
+
+        parts = layer("first")
+        for number in range(ROUNDS):
+            parts.append(self.basis.cpu() @ w["tables"][number].T * 256)
+            parts += [
+                x for name in ("listener", "speaker", "credit", "vote", "up", "down") for x in layer(name, number)
+            ]
+        numbers = torch.cat([part.flatten() for part in parts + layer("last")]).round().clamp(-4096, 4096)
+        return bytes(numbers.numpy().astype("<i2").tobytes())
+
+
+def next_memory(batch: Batch, opinions: Tensor) -> Tensor:
+    now = (opinions * 16).round().clamp(-127, 127)
+    mean = ((3 * 64 * batch.known[:, FACTS + OUTPUTS :] + now + 2) / 4).floor()
+    is_new = batch.known[:, 3:4] == 0
+    return torch.cat([now, torch.where(is_new, now, mean)], 1)
+
+
+def name_of(file: bytes) -> str:
+    domain = b"rule 5 weights"
+    return hashlib.blake2b(bytes([len(domain)]) + domain + file, digest_size=32).hexdigest()
