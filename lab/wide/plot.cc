@@ -131,7 +131,9 @@ void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t be
     if (lies && !target.outposts.empty() && draws.chance(scheme.outposts))
       site = target.outposts[draws.below(target.outposts.size())];
 
-    const Line line = lies && draws.chance(scheme.homes) ? Line::kHome : draws.one_of({Line::kHosted, Line::kPicked});
+    const double homes = scheme.blends_in ? internet.habits().homes : lies ? scheme.homes : 0;
+    const bool is_picked = !scheme.blends_in && draws.chance(0.5);
+    const Line line = draws.chance(homes) ? Line::kHome : is_picked ? Line::kPicked : Line::kHosted;
     Part part{.start = scheme.start,
               .face = scheme.shares_a_face && site == town ? target.face : internet.machine_at(site, line, draws)};
     part.claim = part.face.place;

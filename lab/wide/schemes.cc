@@ -81,27 +81,47 @@ Scheme draw_scheme(bool is_late, Draws& draws) {
           .has_cover = draws.chance(0.06)};
 }
 
-// Most liars of the named kinds imitate a real machine, from the best host, and use a trick or two at most.
+// Most liars of the named kinds imitate a real machine, from the best host, and use a trick or two at most. Half of
+// them use none: a rule that has met only liars with some flaw learns to look for flaws.
 void take_care(Scheme& scheme, Draws& draws) {
-  if (draws.chance(0.3)) return;
-  scheme.conduct = {.haste = draws.chance(0.25) ? draws.between(0.4, 1) : 1,
-                    .forge = draws.chance(0.3) ? draws.between(0.2, 0.9) : 1,
-                    .jitter = draws.one_of({0.0, 1.0, 1.0, 1.0}),
-                    .shy = draws.chance(0.12) ? 1.0 : 0.0,
-                    .slack_ms = scheme.conduct.slack_ms,
-                    .boasts = draws.chance(0.15),
-                    .withholds = draws.chance(0.1),
-                    .omits = scheme.conduct.omits};
+  if (draws.chance(0.2)) return;
   scheme.hosting = draws.one_of({Hosting::kLeastLate, Hosting::kLeastLate, Hosting::kQuickest});
   scheme.least_lie_km = 1030;
   scheme.picks_its_host = true;
-  if (draws.chance(0.6)) scheme.feigned_ms = scheme.cover = scheme.homes = 0;
+  const bool is_flawless = draws.chance(0.55);
+  if (is_flawless || draws.chance(0.5)) scheme.feigned_ms = scheme.cover = scheme.homes = 0;
+  if (is_flawless) {
+    scheme.conduct = {};
+    scheme.blends_in = draws.chance(0.75);
+    scheme.shares_a_face = draws.chance(0.1);
+    scheme.scatter_km = 0;
+    return;
+  }
+  scheme.conduct = {.haste = draws.chance(0.3) ? draws.between(0.4, 1) : 1,
+                    .forge = draws.chance(0.4) ? draws.between(0.2, 0.9) : 1,
+                    .jitter = draws.one_of({0.0, 1.0, 1.0, 1.0}),
+                    .shy = draws.chance(0.2) ? 1.0 : 0.0,
+                    .slack_ms = scheme.conduct.slack_ms,
+                    .boasts = draws.chance(0.2),
+                    .withholds = draws.chance(0.15),
+                    .omits = scheme.conduct.omits,
+                    .dodge = draws.chance(0.1) ? draws.one_of({Conduct::Dodge::kMute, Conduct::Dodge::kOffline})
+                                               : Conduct::Dodge::kNone};
+}
+
+// Only for towns with honest relays. Elsewhere no witness could tell such liars from the honest.
+void hide_from_afar(Scheme& scheme, double chance, Draws& draws) {
+  if (!scheme.conduct.pads || !draws.chance(chance)) return;
+  scheme.conduct.hidden_beyond_km = draws.between(1000, 1600);
+  scheme.feigned_ms = scheme.cover = 0;
 }
 
 void aim_at_few_towns(Scheme& scheme, Draws& draws) {
-  scheme.aim = draws.one_of({Aim::kWatchedTowns, Aim::kWatchedTowns, Aim::kWatchedTowns, Aim::kHubs,
-                             Aim::kSmallCountries, Aim::kRemoteTowns, Aim::kRemoteTowns});
+  using enum Aim;
+  scheme.aim =
+      draws.one_of({kWatchedTowns, kWatchedTowns, kWatchedTowns, kHubs, kSmallCountries, kRemoteTowns, kRemoteTowns});
   scheme.towns = draws.one_of({1U, 1U, 1U, 2U, 4U, 8U});
+  hide_from_afar(scheme, 0.3, draws);
 }
 
 struct PlotKind {
@@ -124,23 +144,25 @@ constexpr std::array<PlotKind, 19> kPlotKinds{{
        aim_at_few_towns(scheme, draws);
        scheme.escorts = scheme.outposts = 0;
      }},
-    {"duels", 22, When::kAny,
+    {"duels", 28, When::kAny,
      [](Plan& plan, Scheme& scheme, Draws& draws) {
        using enum Start;
        take_care(scheme, draws);
        plan.has_lone_towns = true;
-       plan.active = std::max(plan.active, 0.4);
+       plan.active = std::max(plan.active, 0.6);
        plan.lasts = std::max(plan.lasts, 4U);
-       scheme.size = draws.log_between(1, 40);
+       scheme.size = draws.log_between(1, 20);
        scheme.aim = Aim::kRemoteTowns;
        scheme.towns = draws.one_of({1U, 1U, 1U, 2U, 4U});
        scheme.hosting = draws.one_of({Hosting::kLeastLate, Hosting::kNearest, Hosting::kOneHub, Hosting::kOneHub});
-       scheme.outposts = draws.sometimes(0.2, 0.05, 0.7);
+       scheme.outposts = draws.sometimes(0.3, 0.05, 0.7);
        scheme.escorts = draws.chance(0.7) ? 0 : draws.between(0.1, 0.95);
        if (plan.begins > 0)
          scheme.start = draws.one_of({kAtLaunch, kAtLaunch, kMove, kMove, kMove, kMove, kJoin, kWake, kSpeakUp});
+       if (draws.chance(0.6)) scheme.rehearsal = Rehearsal::kNone;
        scheme.conduct.naps = draws.sometimes(0.15, 0.15, 0.5);
        scheme.has_cover = draws.chance(0.45);
+       hide_from_afar(scheme, 0.75, draws);
      }},
     {"outposts", 7, When::kAny,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
@@ -288,7 +310,8 @@ Plan draw_plan(std::string_view name, Draws& draws) {
                       Means::kReportSlow, Means::kReportSilence, Means::kReportQuick, Means::kReportDecoy});
   }
   const bool is_discreet = draws.chance(0.25);  // Squads do not forge times with each other.
-  const std::uint32_t squads = kind.name == "duels" ? draws.from_to(1, 12) : draws.one_of({1, 1, 1, 1, 2, 3, 5, 9});
+  const std::uint32_t squads =
+      kind.name == "duels" ? draws.one_of({1, 1, 2, 3, 5, 8, 12}) : draws.one_of({1, 1, 1, 1, 2, 3, 5, 9});
   for (std::uint32_t left = squads; left > 0; --left) {
     Scheme scheme = draw_scheme(is_late, draws);
     kind.define(plan, scheme, draws);

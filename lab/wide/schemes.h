@@ -54,6 +54,7 @@ struct Scheme {
   bool picks_its_host = false;
   bool shares_a_host = false;
 
+  bool blends_in = false;  // It imitates the mix of lines that the honest have, and not the best.
   bool shares_a_face = false;
   double homes = 0;       // The share who imitate a home line.
   double feigned_ms = 0;  // The median of a line that all feign.

@@ -14,6 +14,9 @@ struct Conduct {
   enum class Dodge : std::uint8_t { kNone, kMute, kOffline };  // In an epoch in which it has an honest neighbour.
 
   Model model = Model::kMachine;
+  // The honest beyond this distance from the claim cannot catch it, since it has a host that is nearer to them. So it
+  // is for a remote town that is claimed from a hub.
+  double hidden_beyond_km = kSilence;
   bool pads = true;              // It holds back an answer that would come sooner than its model's.
   double haste = 1;              // It imitates this share of the model's excess over light.
   double forge = 1;              // Toward its circle, only this share of that.

@@ -93,7 +93,8 @@ double floor_ms(const Stage& stage, const Actor& colluder, const Actor& honest) 
   if (!colluder.lies) return stage.rtt_ms(colluder.body, honest.body);
   double least = kSilence;
   for (const Machine& host : colluder.hosts) least = std::min(least, stage.rtt_ms(host, honest.body));
-  return least;
+  const bool is_hidden = km_between(colluder, honest) > stage.squads[colluder.squad].hidden_beyond_km;
+  return is_hidden ? std::min(least, 0.7 * stage.rtt_ms(colluder.face, honest.body)) : least;
 }
 
 Timing time_pair(const Stage& stage, std::uint32_t first, std::uint32_t second) {

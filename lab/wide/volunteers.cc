@@ -64,7 +64,7 @@ std::span<Actor> settle_lone_towns(const Internet& internet, std::span<Actor> ho
   const std::size_t least_left = honest.size() * 3 / 4;
   for (std::uint32_t towns = draws.from_to(4, 25); towns > 0; --towns) {
     const SiteIndex site = lonely.draw(draws);
-    const auto size = std::min(static_cast<std::size_t>(draws.log_between(1, 70)), honest.size() - least_left);
+    const auto size = std::min(static_cast<std::size_t>(draws.log_between(1, 60)), honest.size() - least_left);
     for (Actor& actor : honest.first(size)) {
       actor.settle(
           internet.machine_at(site, draws.chance(internet.habits().homes) ? Line::kHome : Line::kHosted, draws));
