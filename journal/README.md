@@ -69,6 +69,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [way-in](way-in.md): How a new or returning client gets a committee that it can trust.
 - [which-country](which-country.md): A country offers its relays with the strongest evidence.
 - [client-choice](client-choice.md): An empty choice fails, and a torrc is never empty.
+- [owned-tor](owned-tor.md): Tor has its list only in memory, from a follower that owns it.
 - [directory](directory.md): A signed directory that nodes follow.
 - [history](history.md): What a node remembers of past verdicts, and its alarms.
 - [telling-operators](telling-operators.md): One message for a machine, neither lost nor repeated.

@@ -1,6 +1,6 @@
 # Under `--hop middle`, the third of four hops in an onion circuit can be unlisted
 
-Status: open
+Status: fixed
 
 - **Found by** the model that mended [the second hop](onion-circuits-leave-the-middle-list.md), on a private Tor network.
 - **Cause.** Tor 0.4.9 keeps spare circuits of three hops, whose last it draws from all routers. When it needs four, it adds a hop to one of those. That can befall a circuit to a service's directory or introduction point, and a service's own circuit to a rendezvous point. A client's circuit to its rendezvous point has three hops, and keeps to the list.
@@ -19,4 +19,5 @@ Status: open
 - **Tried again, and undone.** `__DisablePredictedCircuits 1` in the fragment itself (d26f4220). Every middle hop of every circuit was then listed, over 100 onion streams.
   But a model that tested it found that Tor starts its onion services only after its first circuit, so a host that only serves stayed down. A program that waited for Tor's start hung too.
   `fetch` cannot open that first stream, since it knows neither Tor's port nor when Tor starts.
-- **Tests.** `faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list`, which is expected to fail.
+- **Fix.** [The follower](../owned-tor.md) sets `__DisablePredictedCircuits`, and has Tor build its first circuit with `EXTENDCIRCUIT 0`. So Tor ends its start with no stream. A torrc that is printed as a record has no follower, and still has the fault.
+- **Tests.** `faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list`. `each_hop_keeps_to_its_list_and_a_refusal_carries_nothing` now checks every middle hop.

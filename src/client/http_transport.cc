@@ -94,12 +94,11 @@ client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) 
 
 class HttpTransport : public client::Transport {
  public:
-  HttpTransport(Egress egress, Milliseconds patience, std::stop_token stop, std::string own_address)
-      : egress_(std::move(egress)), patience_(patience), own_address_(std::move(own_address)), stop_(std::move(stop)) {}
+  HttpTransport(Egress egress, Milliseconds patience, std::stop_token stop)
+      : egress_(std::move(egress)), patience_(patience), stop_(std::move(stop)) {}
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
     HttpTransfer& transfer = transfers_.try_emplace(id, egress_, patience_).first->second;
-    if (!own_address_.empty()) curl_easy_setopt(transfer.handle(), CURLOPT_INTERFACE, ("host!" + own_address_).c_str());
     transfer.check_growth_by([this](std::size_t bytes) {
       std::size_t of_all = 0;
       for (auto& [other, running] : transfers_) of_all += running.body().size();
@@ -167,7 +166,6 @@ class HttpTransport : public client::Transport {
 
   Egress egress_;
   Milliseconds patience_;
-  std::string own_address_;
   std::stop_token stop_;
   CurlUse use_;
   std::stop_token exit_ = use_.until_exit();
@@ -177,9 +175,8 @@ class HttpTransport : public client::Transport {
 
 }  // namespace
 
-std::unique_ptr<client::Transport> make_http_transport(Egress egress, Milliseconds patience, std::stop_token stop,
-                                                       std::string own_address) {
-  return std::make_unique<HttpTransport>(std::move(egress), patience, std::move(stop), std::move(own_address));
+std::unique_ptr<client::Transport> make_http_transport(Egress egress, Milliseconds patience, std::stop_token stop) {
+  return std::make_unique<HttpTransport>(std::move(egress), patience, std::move(stop));
 }
 
 void prepare_http_for_exit() { CurlUse::prepare(); }

@@ -48,7 +48,7 @@ class LastConsensus {
 
 }  // namespace
 
-Selection::Selection(const Settings& settings, Spelling its_spelling) : spelling(its_spelling) {
+Selection::Selection(const Settings& settings, Spelling its_spelling, bool has_own_consensus) : spelling(its_spelling) {
   Groups groups;
   for (const auto& [name, text] : settings) {
     if (name == "groups") failing_as(Cause::kBadFile, [&] { groups.read(text); });
@@ -57,7 +57,7 @@ Selection::Selection(const Settings& settings, Spelling its_spelling) : spelling
   for (const auto& [name, text] : settings) {
     try {
       const bool is_of_routers = name == "hop" || name == "flags" || name == "least_bandwidth";
-      require(!is_of_routers || !consensus.empty(), "it needs a consensus");
+      require(!is_of_routers || has_own_consensus || !consensus.empty(), "it needs a consensus");
       if (name == "hop") {
         require(!std::exchange(tor.hop, hop_named(text)), "it is given twice");
         require(tor.hop.has_value(), "expected entry, middle or exit");

@@ -11,7 +11,8 @@ using Settings = std::vector<std::pair<std::string, std::string>>;  // As driftw
 
 struct Selection {
   // Reads the file of groups. Throws a Failure that names the setting.
-  Selection(const Settings& settings, Spelling its_spelling);
+  // If the caller joins a consensus of its own, the settings for routers need no file.
+  Selection(const Settings& settings, Spelling its_spelling, bool has_own_consensus = false);
 
   Filter filter;
   std::filesystem::path consensus;

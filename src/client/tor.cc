@@ -20,7 +20,8 @@ constexpr std::chrono::hours kReasonablyLive{24};  // For so long after its end,
 constexpr std::size_t kVanguards = 4;              // This and the next are as in Tor.
 constexpr std::chrono::days kLongestAsVanguard{12};
 
-using Weights = std::map<std::string, std::uint32_t>;  // By a relay's name in a torrc.
+// By a relay's name in a torrc. Empty where there may be no router.
+using Weights = std::map<std::string, std::optional<std::uint32_t>>;
 
 std::optional<std::string> fingerprint_in(std::string_view id) {
   if (id.starts_with('$')) id.remove_prefix(1);
@@ -71,17 +72,17 @@ std::map<std::size_t, std::vector<const TorRouter*>> candidates_of(const Choice&
   return candidates;
 }
 
-// Each relay has a lot that lasts, so a change of the list replaces only the vanguards that it must. An address may
-// have no router, and so is not relied on: with too few fingerprints among the names, all serve.
+// Each relay has a lot that lasts, so a change of the list replaces only the vanguards that it must. A name that may
+// have no router is not relied on: with too few others, all serve.
 std::set<std::string> vanguards_among(const Weights& names, const VanguardDraw& draw) {
   constexpr std::uint64_t kLots = std::uint64_t{1} << 53;
   std::set<std::pair<double, std::string>> by_lot;
   for (const auto& [name, weight] : names) {
-    if (!name.starts_with('$')) continue;
+    if (!weight) continue;
     const Seconds offset{Random(draw.secret, name).below(Seconds{kLongestAsVanguard}.count())};
     Random random(draw.secret,
                   fmt::format("{} {}", name, (draw.time.time_since_epoch() + offset) / kLongestAsVanguard));
-    by_lot.emplace(-std::log(static_cast<double>(random.below(kLots) + 1) / kLots) / std::max(weight, 1U), name);
+    by_lot.emplace(-std::log(static_cast<double>(random.below(kLots) + 1) / kLots) / std::max(*weight, 1U), name);
   }
   if (by_lot.size() < kVanguards) return {std::views::keys(names).begin(), std::views::keys(names).end()};
   std::set<std::string> vanguards;
@@ -89,9 +90,7 @@ std::set<std::string> vanguards_among(const Weights& names, const VanguardDraw& 
   return vanguards;
 }
 
-std::string allowing_only(std::string_view option, const auto& names) {
-  return fmt::format("/{0}\n{0} {1}\n", option, fmt::join(names, ","));
-}
+std::string with_commas(const auto& names) { return fmt::to_string(fmt::join(names, ",")); }
 
 }  // namespace
 
@@ -115,6 +114,13 @@ std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verd
   };
   keep_if("consensus", " as not running at the address that was timed",
           [](const TorRouter& router) { return has_flag(router.flags, "Running"); });
+  choice.keep_if("hop", " as Tor would dial an IPv6 address that was not timed", [&](std::size_t row) {
+    std::erase_if(candidates.at(row), [&](const TorRouter* router) {
+      const std::optional<Ipv6>& dialled = router->addresses.ipv6;
+      return filter.is_dialled_over_ipv6 && dialled && dialled != verdict.relays[row].addresses.ipv6;
+    });
+    return !candidates.at(row).empty();
+  });
   keep_if("hop", " for their flags",
           [&](const TorRouter& router) { return !filter.hop || suits(router, *filter.hop); });
   keep_if("flags", "", [&](const TorRouter& router) {
@@ -135,28 +141,36 @@ std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verd
   return routers;
 }
 
-std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers,
-                      const VanguardDraw& draw) {
+TorSettings tor_settings(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers,
+                         const VanguardDraw& draw) {
   Weights names;
   for (std::size_t row = 0; row < relays.size(); ++row) {
-    if (const auto fingerprint = routers.empty() ? fingerprint_in(relays[row].id) : routers[row]->fingerprint) {
-      names["$" + *fingerprint] = routers.empty() ? 1 : routers[row]->bandwidth;
-      continue;
-    }
-    for (const IpAddress& ip : relays[row].addresses.all()) {
-      names.try_emplace(family_of(ip) == kIpv6 ? fmt::format("[{}]", to_string(ip)) : to_string(ip));
+    if (!routers.empty()) {
+      names["$" + routers[row]->fingerprint] = routers[row]->bandwidth;
+    } else if (const std::optional<Ipv4>& timed = relays[row].addresses.ipv4) {
+      std::optional<std::uint32_t>& weight = names[to_string(IpAddress{*timed})];
+      if (fingerprint_in(relays[row].id)) weight = weight.value_or(0) + 1;
     }
   }
-  if (names.empty()) return torrc_for(hop, nobody().relays);
-  if (hop == Hop::kExit) return kWithoutConflux + allowing_only("ExitNodes", std::views::keys(names));
-  if (hop == Hop::kMiddle) {  // In onion circuits, the two layers of vanguards override MiddleNodes.
-    return "/HSLayer3Nodes\n" + allowing_only("HSLayer2Nodes", vanguards_among(names, draw)) +
-           allowing_only("MiddleNodes", std::views::keys(names));
+  // Tor takes no names for no limit. It also exits at a lone entry beside an onion service, which once betrayed its
+  // guard by refusing to meet clients there. Since 0.4.7 it meets them there too.
+  if (names.empty() || (hop == Hop::kEntry && names.size() == 1)) {
+    for (const Verdict none = nobody(); const Audited& absent : none.relays) names.try_emplace("$" + absent.id);
   }
-  // Tor exits at a lone entry beside an onion service, which once betrayed its guard by refusing to meet clients there.
-  // Since 0.4.7 it meets them there too.
-  if (names.size() == 1) names.try_emplace("$" + nobody().relays.front().id);
-  return allowing_only("EntryNodes", std::views::keys(names));
+  const std::string all = with_commas(std::views::keys(names));
+  if (hop == Hop::kEntry) return {{"EntryNodes", all}};
+  if (hop == Hop::kExit) return {{"ExitNodes", all}};
+  // In onion circuits, the two layers of vanguards override MiddleNodes.
+  return {{"HSLayer3Nodes", ""}, {"HSLayer2Nodes", with_commas(vanguards_among(names, draw))}, {"MiddleNodes", all}};
+}
+
+std::string torrc_of(const TorSettings& settings) {
+  std::string lines;
+  for (const auto& [option, value] : settings) {
+    lines += fmt::format("/{}\n", option);
+    if (!value.empty()) lines += fmt::format("{} {}\n", option, value);
+  }
+  return lines;
 }
 
 Verdict nobody() {

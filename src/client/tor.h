@@ -13,6 +13,7 @@ struct TorFilter {
   std::optional<Hop> hop;          // A router must have the flags that Tor wants there.
   std::vector<std::string> flags;  // And all of these, in any letter case.
   std::uint32_t least_bandwidth = 0;
+  bool is_dialled_over_ipv6 = false;  // Then a router's IPv6 address, if it has one, must have been timed too.
 };
 
 WallTime usable_until(const TorConsensus& consensus);  // By Tor itself.
@@ -31,14 +32,16 @@ struct VanguardDraw {
   WallTime time;
 };
 
-// A conflux set that is half built at a reload goes on to its old exit, and then takes new streams.
-inline constexpr const char* kWithoutConflux = "ConfluxEnabled 0\n";
+using TorSettings = std::vector<std::pair<std::string, std::string>>;  // Tor's options, each with its value.
 
-// Lines for a torrc that allow only these relays at the hop, and void any earlier lines for it. A relay is named by its
-// router, if `routers` are given, or by its id if that is a fingerprint, or else by its addresses. No other text of a
-// relay's gets in, since Tor would take it for a nickname that anybody may have, or for a whole country.
-std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers = {},
-                      const VanguardDraw& draw = {});
+// The settings that allow only these relays at the hop. The last is the hop's own list. A relay is named by its router,
+// if `routers` are given, and otherwise by the IPv4 address that was timed: a fingerprint alone would stand for any
+// address that its owner gives Tor. No text of a relay's gets in, since Tor would take it for a nickname that anybody
+// may have, or for a whole country.
+TorSettings tor_settings(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers = {},
+                         const VanguardDraw& draw = {});
+
+std::string torrc_of(const TorSettings& settings);  // Lines that also void any earlier ones for those options.
 
 // A list that allows nothing, where an empty one would allow everything. Its relays are unverified, and have
 // fingerprints that no key has. There are two, because Tor refuses a lone entry relay beside an onion service.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string.hpp>
 #include <set>
 
 #include "client/failure.h"
@@ -12,6 +13,8 @@ namespace {
 using ::testing::HasSubstr;
 
 std::string fingerprint(char digit) { return std::string(40, digit); }
+
+std::string torrc_for(Hop hop, std::span<const Audited> relays) { return torrc_of(tor_settings(hop, relays)); }
 
 class TorChoice : public ::testing::Test {
  protected:
@@ -79,34 +82,44 @@ TEST_F(TorChoice, PutsNoTextOfARelaysIntoATorrcAndNeverAnEmptyList) {
             fmt::format("/EntryNodes\nEntryNodes ${},${}\n", fingerprint('0'), fingerprint('F')));
   add_relay("{ru},nick \\", "192.0.2.1 2001:db8::1");
   add_relay("$" + fingerprint('a'), "192.0.2.2");
-  EXPECT_EQ(torrc_for(Hop::kExit, verdict.relays),
-            fmt::format("ConfluxEnabled 0\n/ExitNodes\nExitNodes ${},192.0.2.1,[2001:db8::1]\n", fingerprint('A')));
+  add_relay(fingerprint('B'), "2001:db8::3");
+  EXPECT_EQ(torrc_for(Hop::kExit, verdict.relays), "/ExitNodes\nExitNodes 192.0.2.1,192.0.2.2\n");
+}
+
+TEST_F(TorChoice, TakesARouterThatIsDialledOverIpv6OnlyIfThatAddressWasTimed) {
+  add_relay(fingerprint('A'), "192.0.2.1 2001:db8::1");
+  add_relay(fingerprint('B'), "192.0.2.2");
+  add_relay(fingerprint('C'), "192.0.2.3 2001:db8::3");
+  add_relay(fingerprint('D'), "192.0.2.4");
+  add_router('A', "192.0.2.1 2001:db8::1");
+  add_router('B', "192.0.2.2 2001:db8::2");
+  add_router('C', "192.0.2.3 2001:db8::33");
+  add_router('D', "192.0.2.4");
+  EXPECT_EQ(nicknames(), "ABCD");
+  EXPECT_EQ(nicknames({.is_dialled_over_ipv6 = true}), "AD");
 }
 
 TEST_F(TorChoice, NamesMiddlesForOnionCircuitsTooAndNeverALoneEntry) {
   add_relay(fingerprint('A'), "192.0.2.1");
   EXPECT_EQ(torrc_for(Hop::kMiddle, verdict.relays),
-            fmt::format("/HSLayer3Nodes\n/HSLayer2Nodes\nHSLayer2Nodes ${0}\n/MiddleNodes\nMiddleNodes ${0}\n",
-                        fingerprint('A')));
+            "/HSLayer3Nodes\n/HSLayer2Nodes\nHSLayer2Nodes 192.0.2.1\n/MiddleNodes\nMiddleNodes 192.0.2.1\n");
   EXPECT_EQ(torrc_for(Hop::kEntry, verdict.relays),
-            fmt::format("/EntryNodes\nEntryNodes ${},${}\n", fingerprint('0'), fingerprint('A')));
+            fmt::format("/EntryNodes\nEntryNodes ${},${},192.0.2.1\n", fingerprint('0'), fingerprint('F')));
 }
 
 TEST_F(TorChoice, MakesNoLoneVanguardOfTheOneFingerprintAmongAddresses) {
   add_relay(fingerprint('A'), "192.0.2.1");
   add_relay("other", "192.0.2.2");
-  EXPECT_THAT(torrc_for(Hop::kMiddle, verdict.relays),
-              HasSubstr(fmt::format("HSLayer2Nodes ${},192.0.2.2\n", fingerprint('A'))));
+  EXPECT_THAT(torrc_for(Hop::kMiddle, verdict.relays), HasSubstr("HSLayer2Nodes 192.0.2.1,192.0.2.2\n"));
 }
 
 TEST_F(TorChoice, KeepsFourVanguardsForDaysWhileTheListChanges) {
-  for (int relay = 1; relay <= 200; ++relay) add_relay(fmt::format("{:040X}", relay), "192.0.2.1");
+  for (int relay = 1; relay <= 200; ++relay) {
+    add_relay(fmt::format("{:040X}", relay), fmt::format("192.0.2.{}", relay).c_str());
+  }
   const auto vanguards = [&](const VanguardDraw& draw) {
-    const std::string torrc = torrc_for(Hop::kMiddle, verdict.relays, {}, draw);
     std::set<std::string> ids;
-    for (std::size_t at = torrc.find('$'); at < torrc.find("/MiddleNodes"); at = torrc.find('$', at + 1)) {
-      ids.insert(torrc.substr(at + 1, 40));
-    }
+    boost::split(ids, tor_settings(Hop::kMiddle, verdict.relays, {}, draw)[1].second, boost::is_any_of(","));
     EXPECT_EQ(ids.size(), 4U);
     return ids;
   };
@@ -116,8 +129,9 @@ TEST_F(TorChoice, KeepsFourVanguardsForDaysWhileTheListChanges) {
 
   const std::set<std::string> first = vanguards({});
   EXPECT_NE(vanguards({.secret = {{1}}}), first);
-  std::erase_if(verdict.relays,
-                [&](const Audited& relay) { return relay.id.back() < '8' && !first.contains(relay.id); });
+  std::erase_if(verdict.relays, [&](const Audited& relay) {
+    return relay.id.back() < '8' && !first.contains(to_string(relay.addresses));
+  });
   EXPECT_EQ(vanguards({}), first);
 }
 

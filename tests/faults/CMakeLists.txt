@@ -16,9 +16,10 @@ foreach(suite ${suites})
 endforeach()
 # It has cores to itself, since 200 relays time packets and all must stay verified.
 set_tests_properties(faults.fleet.one_message_names_a_dead_machines_relays_and_one_its_return PROPERTIES PROCESSORS 8 COST 100)
-# Each runs over a dozen Tors.
+# Each runs about a dozen Tors.
 set_tests_properties(faults.tor.each_hop_keeps_to_its_list_and_a_refusal_carries_nothing
                      faults.tor.a_follower_behind_the_tor_that_it_restricts_recovers_and_lets_nobody_else_out
+                     faults.tor.no_list_outlives_its_verdict_whatever_befalls_its_follower_or_its_file
                      faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list PROPERTIES PROCESSORS 3 COST 100)
 # Its three nodes sign and deal for 72 seats.
 set_tests_properties(faults.addresses.nodes_with_more_addresses_than_one_source_may_have_links PROPERTIES PROCESSORS 3)

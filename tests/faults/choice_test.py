@@ -16,12 +16,12 @@ import time
 import unittest
 from pathlib import Path
 
-from known_bugs import known_bug, promise
 from mirrors import DAY_S, MirrorsTest
 from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, need, run, until
 from tor_documents import Authority, authorities, signed, trust_authorities
 
 NOBODY = f"${'0' * 40},${'F' * 40}"
+REFUSED = "It could choose no relay"  # A followed torrc names only NOBODY, so its first line tells.
 TOO_FEW = 2
 
 
@@ -50,9 +50,9 @@ class ChoiceTest(MirrorsTest):
         self.assertEqual(done.returncode, 0, done.stderr)
         return list(csv.DictReader(done.stdout.splitlines()))
 
-    def follow(self, source, *options, **more):
+    def follow(self, source, *options, kind="torrc", **more):
         command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", source, "--follow", "--out", self.out]
-        process = subprocess.Popen([*command, "--format", "torrc", *options], env=self.environment, **more)
+        process = subprocess.Popen([*command, "--format", kind, *options], env=self.environment, **more)
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         return process
@@ -109,7 +109,7 @@ class ChoiceTest(MirrorsTest):
         self.assertEqual(ids.split(), typed)
 
         self.follow(self.honest, "--groups", groups, "--country", "@mine")
-        for rows, text in (("mine,NL", "Epoch "), ("yours,NL", NOBODY), ("mine,DE", "Epoch "), ("mine,SG", NOBODY)):
+        for rows, text in (("mine,NL", "Epoch "), ("yours,NL", REFUSED), ("mine,DE", "Epoch "), ("mine,SG", REFUSED)):
             groups.with_suffix(".new").write_text(f"group,countries\n{rows}\n")
             groups.with_suffix(".new").rename(groups)
             self.await_list(text)
@@ -187,27 +187,16 @@ class ChoiceTest(MirrorsTest):
             option = f"{hop.title()}Nodes"
             torrc.write_text(f"DisableNetwork 1\n{onion}{option} {{ru}}\n%include {self.out}\n")
             lone = ["--consensus", consensus, "--least-bandwidth", len(self.rows())]
-            for options in ([], ["--consensus", consensus], lone, ["--country", "SG"]):
-                self.fetch("--format", "torrc", "--hop", hop, "--out", self.out, *options)
+            for options in ([], ["--consensus", consensus], lone, ["--country", "SG"], ["--out", self.out]):
+                if printed := self.fetch("--format", "torrc", "--hop", hop, *options).stdout:
+                    self.out.write_text(printed)
                 self.assertIn("Configuration was valid", run(*tor, "--verify-config"))
                 taken = [line for line in run(*tor, "--dump-config", "short").splitlines() if line.startswith(option)]
                 self.assertEqual(taken, self.out.read_text().splitlines()[-1:])
 
-    def test_a_torrc_keeps_its_own_vanguards_through_a_refusal(self):
-        middles = ["--format", "torrc", "--hop", "middle", "--consensus", self.consensus(lambda _: "Fast")]
-        self.fetch(*middles, "--out", self.out)
-        first = self.out.read_text()
-        for failing in (["--country", "SG"], ["--typo"]):
-            self.fetch(*middles, "--out", self.out, *failing)
-            self.assertIn(f"HSLayer2Nodes {NOBODY}", self.out.read_text())
-        self.fetch(*middles, "--out", self.out)
-        self.assertEqual(self.out.read_text(), first)
-        others = {self.fetch(*middles).stdout.partition("HSLayer2Nodes $")[2] for _ in range(3)}
-        self.assertGreater(len(others), 1)
-
     def test_any_failure_leaves_a_file_that_allows_no_relay(self):
         for failing in (["--country", "SG"], ["--country", "@typo"], ["--consensus", self.folder / "missing"]):
-            for kind in ("csv", "json", "geojson", "ids", "torrc"):
+            for kind in ("csv", "json", "geojson"):
                 options = ["--format", kind, "--out", self.out, *self.hook]
                 self.assertEqual(self.fetch(*options).returncode, 0)
                 self.await_call(f"{self.last} ")
@@ -242,9 +231,9 @@ class ChoiceTest(MirrorsTest):
         latest.clear()
         self.set_clock(3 * self.epoch_s)
         self.assertTrue(hung.wait(PATIENCE_S))
-        self.assertNotIn(NOBODY, self.out.read_text())
+        self.assertNotIn(REFUSED, self.out.read_text())
         self.set_clock(DAY_S)
-        self.await_list(NOBODY)
+        self.await_list(REFUSED)
         self.await_call(f" 0 the verdict of epoch {self.last} expired")
         process.terminate()
         self.assertEqual(process.wait(PATIENCE_S), 0)
@@ -253,11 +242,11 @@ class ChoiceTest(MirrorsTest):
         process = self.follow(self.honest, "--consensus", self.consensus(lambda _: "Exit"))
         self.await_list(f"Epoch {self.last},")
         self.consensus(lambda _: "Guard")
-        self.await_list(NOBODY)
+        self.await_list(REFUSED)
         self.consensus(lambda _: "Exit")
         self.await_list(f"Epoch {self.last},")
         process.terminate()
-        self.assertEqual((process.wait(PATIENCE_S), NOBODY in self.out.read_text()), (0, True))
+        self.assertEqual((process.wait(PATIENCE_S), REFUSED in self.out.read_text()), (0, True))
 
     def test_follow_refuses_at_expiry_though_the_disk_is_full_the_hook_hangs_and_nobody_reads_the_log(self):
         small = self.folder / "small"
@@ -269,32 +258,33 @@ class ChoiceTest(MirrorsTest):
         self.await_list(f"Epoch {self.last},")
         self.assertNotEqual(attempt("cp", "/dev/zero", small / "filler").returncode, 0)
         self.set_clock(DAY_S)
-        self.await_list(f"ExitNodes {NOBODY}\n")
+        self.await_list(REFUSED)
 
     def test_a_single_run_that_is_ended_leaves_a_refusal(self):
         asked = threading.Semaphore(0)
         hung = self.serve(lambda _: (asked.release(), time.sleep(PATIENCE_S)))
-        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--no-state", "--from", hung, "--format", "torrc"]
+        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--no-state", "--from", hung]
         for ending in (signal.SIGTERM, signal.SIGHUP, signal.SIGALRM):
-            for output in ([], ["--out", self.out, *self.hook]):
-                self.fetch("--format", "torrc", "--out", self.out)
+            for output in (["--format", "torrc"], ["--out", self.out, *self.hook]):
+                self.fetch("--out", self.out)
                 process = subprocess.Popen([*command, *output], env=self.environment, stdout=subprocess.PIPE, text=True)
                 self.assertTrue(asked.acquire(timeout=PATIENCE_S))
                 process.send_signal(ending)
                 printed = process.communicate(timeout=PATIENCE_S)[0]
-                self.assertIn(NOBODY, self.out.read_text() if output else printed)
+                self.assertIn("F" * 40, self.out.read_text() if "--out" in output else printed)
                 self.assertEqual(process.returncode, -ending)
             self.await_call(f" 0 fetch was ended by signal {ending.value}")
 
     def test_a_single_run_leaves_no_old_list_for_a_closed_log_or_a_limit_on_files(self):
         command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--no-state", "--from", self.honest]
-        command += ["--format", "ids", "--out", self.out]
+        command += ["--out", self.out]
         reader, writer = os.pipe()
         os.close(reader)
-        for start, options in (([], ["--country", "SG"]), (["prlimit", "--fsize=100"], [])):
-            self.fetch("--format", "ids", "--out", self.out)
+        for start, options in (([], ["--country", "SG"]), (["prlimit", "--fsize=1000"], [])):
+            self.fetch("--out", self.out)
             subprocess.run([*start, *command, *options], env=self.environment, stderr=writer, check=False)
-            self.assertEqual(self.out.read_text().split(), ["0" * 40, "F" * 40])
+            ids = [row["id"] for row in csv.DictReader(self.out.read_text().splitlines())]
+            self.assertEqual(ids, ["0" * 40, "F" * 40])
 
     def test_a_malformed_command_line_prints_a_refusal_too(self):
         for options, refusal in (
@@ -307,28 +297,6 @@ class ChoiceTest(MirrorsTest):
             self.assertIn(refusal, done.stdout)
         self.assertEqual(self.fetch("--country", "").stdout, "")
         self.assertNotIn(NOBODY, self.fetch("--format", "torrc", "--help").stdout)
-
-    def test_a_malformed_command_line_withdraws_a_list_and_spares_any_other_file(self):
-        for kind in ("csv", "json", "geojson", "ids", "torrc"):
-            options = ["--format", kind, "--out", self.out, *self.hook]
-            self.fetch(*options, "--country", "SG")
-            refusal = self.out.read_text().splitlines()
-            self.assertEqual(self.fetch(*options).returncode, 0)
-            self.assertGreaterEqual(self.fetch("--country", *options).returncode, 100)
-            self.assertEqual(refusal, self.out.read_text().splitlines())
-            self.await_call(" 0 the command line is malformed")
-        self.fetch("--format", "torrc", "--hop", "entry", "--out", self.out)
-        self.fetch("--fromat", "torrc", "--hpo", "entry", "--out", self.out)
-        self.assertIn(f"EntryNodes {NOBODY}", self.out.read_text())
-
-        self.out.write_text("")
-        self.fetch("--format", "torrc", "--out", self.out, "--typo")
-        self.assertIn(f"ExitNodes {NOBODY}", self.out.read_text())
-        self.out.write_text("my notes\n")
-        for path, kind in ((self.out, "torrc"), (self.out, "ids"), (self.genesis, "ids")):
-            before = path.read_bytes()
-            self.assertGreaterEqual(self.fetch("--format", kind, "--out", path, "--typo").returncode, 100)
-            self.assertEqual(path.read_bytes(), before)
 
     def test_a_malformed_command_line_refuses_the_hop_that_is_meant(self):
         for words, hops in (
@@ -343,25 +311,10 @@ class ChoiceTest(MirrorsTest):
             printed = self.fetch(*words.split()).stdout
             self.assertEqual([hop for hop in ("Entry", "Middle", "Exit") if f"{hop}Nodes {NOBODY}" in printed], hops)
 
-    def test_a_malformed_command_line_withdraws_a_list_in_force_wherever_it_is_named(self):
-        for kind in ("torrc", "ids"):
-            for words in (
-                ["fetch", "--out", self.out, "-country", "IS"],
-                ["fetch", "--out", self.out, "IS"],
-                ["fetch", "--out", self.folder / "other", "--out", self.out],
-                ["fetch", f"--output={self.out}"],
-                ["fetch", "--fromat", kind, "--out", self.out],
-                ["fecth", "--out", self.out],
-            ):
-                self.fetch("--format", kind, "--out", self.out, *self.hook)
-                self.assertGreaterEqual(self.audit(*words, *self.hook, "stray").returncode, 100)
-                self.assertIn("F" * 40, self.out.read_text(), words)
-                self.await_call(" 0 the command line is malformed")
-
     def test_a_single_run_whose_hook_fails_or_is_ended_leaves_a_refusal(self):
-        options = ["--format", "torrc", "--out", self.out, "--hook"]
+        options = ["--out", self.out, "--hook"]
         self.assertEqual(self.fetch(*options, f"{self.hook[1]}; false").returncode, 1)
-        self.assertIn(NOBODY, self.out.read_text())
+        self.assertIn("F" * 40, self.out.read_text())
         self.await_call(" 0 --hook failed")
 
         hangs_for_a_list = f'{self.hook[1]}; [ -n "$DRIFTWAY_REFUSAL" ] || sleep 1000'
@@ -370,170 +323,76 @@ class ChoiceTest(MirrorsTest):
         self.await_call(f"{self.last} ")
         process.terminate()
         process.communicate(timeout=PATIENCE_S)  # The hook would keep the pipe open.
-        self.assertEqual((process.returncode, NOBODY in self.out.read_text()), (-signal.SIGTERM, True))
+        self.assertEqual((process.returncode, "F" * 40 in self.out.read_text()), (-signal.SIGTERM, True))
 
-    def test_a_single_runs_list_is_withdrawn_at_its_expiry_unless_it_is_a_record_or_was_replaced(self):
-        record, replaced, lock = self.folder / "record.csv", self.folder / "replaced", f"{self.out}.lock"
-        self.fetch("--out", record, "--hook", "true")
-        self.fetch(
-            "--format",
-            "ids",
-            "--out",
-            replaced,
-            "--hook",
-            f"printf mine > {replaced}.new; mv {replaced}.new {replaced}",
-        )
-        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", self.honest, "--format", "torrc"]
-        run("flock", lock, *command, "--out", self.out, *self.hook, env=self.environment)
-        run("flock", lock, "true")
-        self.out.chmod(0o640)
-        self.assertNotIn(NOBODY, self.out.read_text())
-        self.set_clock(DAY_S)
-        self.await_call(" 0 the list expired")
-        self.assertIn(NOBODY, self.out.read_text())
-        need(lambda: not running_fetches(), "the end of what fetch left running")
-        self.assertEqual(("0" * 40 in record.read_text(), replaced.read_text()), (False, "mine"))
-
-    def test_a_list_that_runs_renew_for_a_hook_is_withdrawn_though_that_fails_once(self):
-        fails_once = f'[ "$DRIFTWAY_REFUSAL" ] && mkdir {self.folder}/first && exit 1; {self.hook[1]}'
-        for _ in range(2):
-            self.assertEqual(self.fetch("--format", "json", "--out", self.out, "--hook", fails_once).returncode, 0)
-        self.set_clock(DAY_S)
-        self.await_call(" 0 the list expired")
-
-    def test_a_hook_that_fails_through_a_later_run_is_repeated_for_its_refusal(self):
-        broken = self.folder / "broken"
-        command = ["--format", "torrc", "--out", self.out, "--hook", f"test ! -e {broken} && {self.hook[1]}"]
-        self.assertEqual(self.fetch(*command).returncode, 0)
-        broken.touch()
-        for _ in range(2):
-            self.assertEqual(self.fetch(*command).returncode, 1)
-        broken.unlink()
-        need(lambda: not running_fetches(), "the end of what fetch left running")
-        self.assertEqual(self.calls.read_text().count(" 0 --hook failed"), 1)
-
-    def test_a_run_that_ends_its_terminals_session_keeps_its_list(self):
-        paths = [self.folder / f"list{place}" for place in range(20)]
-        for path in paths:
-            ends = [self.enterContext(os.fdopen(end)) for end in os.openpty()]
-            command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", self.honest, "--format", "torrc"]
-            run("setsid", "--ctty", "--wait", *command, "--out", path, env=self.environment, stdin=ends[1])
-        self.assertFalse(until(lambda: any(NOBODY in path.read_text() for path in paths), 2))
-
-    def test_a_hook_is_not_repeated_for_a_refusal_that_a_list_has_just_replaced(self):
-        broken = self.folder / "broken"
-        broken.touch()
-        command = ["--format", "torrc", "--out", self.out, "--hook", f"test ! -e {broken} && {self.hook[1]}"]
-        self.fetch(*command)
-        time.sleep(0.5)  # So that it is stopped in its pause.
-        (repeater,) = need(lambda: len(found := running_fetches()) == 1 and found, "one process")
-        os.kill(repeater, signal.SIGSTOP)
-        broken.unlink()
-        self.assertEqual(self.fetch(*command).returncode, 0)
-        time.sleep(10)
-        os.kill(repeater, signal.SIGCONT)
-        need(lambda: repeater not in running_fetches(), "its end")
-        self.assertNotIn("failed", self.calls.read_text())
-
-    def test_a_list_is_withdrawn_when_a_shutdown_ends_its_keeper(self):
-        fails_once = f'[ "$DRIFTWAY_REFUSAL" ] && mkdir {self.folder}/first && exit 1; {self.hook[1]}'
-        for kind, ending in (("torrc", signal.SIGTERM), ("ids", signal.SIGHUP)):
-            self.fetch("--format", kind, "--out", self.out, "--hook", fails_once)
-            self.assertNotIn("F" * 40, self.out.read_text())
-            (keeper,) = running_fetches()
-            os.kill(keeper, ending)
-            need(lambda: not running_fetches(), "its end")
+    def test_a_single_run_leaves_no_process_and_no_list_that_does_not_state_its_expiry(self):
+        expiry = re.findall(r"valid until (\S+): ", self.fetch().stderr)[0]
+        for kind, stated in (
+            ("csv", lambda text: {row["valid_until"] for row in csv.DictReader(text.splitlines())}),
+            ("json", lambda text: {json.loads(text)["valid_until"]}),
+            ("geojson", lambda text: {json.loads(text)["valid_until"]}),
+        ):
+            for joined in ([], ["--consensus", self.consensus(lambda _: "Exit")]):
+                self.assertEqual(self.fetch("--format", kind, "--out", self.out, *self.hook, *joined).returncode, 0)
+                self.assertEqual(stated(self.out.read_text()), {expiry})
+        for options, status in ((["ids"], 1), (["torrc", *self.hook], 1), (["torrc"], 0)):
+            done = self.fetch("--out", self.out, "--format", *options)
+            self.assertEqual((done.returncode, "--follow" in done.stderr), (status, True))
             self.assertIn("F" * 40, self.out.read_text())
-            self.await_call(" 0 the process that would withdraw the list at its expiry was ended")
+            self.assertNotRegex(self.out.read_text(), r"relay-|127\.")
+        self.assertEqual(running_fetches(), [])
 
-    @known_bug("a-list-outlives-its-keeper")
-    def test_a_list_is_withdrawn_though_no_process_is_left_to_do_it(self):
-        self.fetch("--format", "torrc", "--out", self.out)
-        for process in running_fetches():
-            os.kill(process, signal.SIGKILL)
-        need(lambda: not running_fetches(), "their end")
-        self.set_clock(DAY_S)
-        promise(until(lambda: NOBODY in self.out.read_text(), 2), "an expired list is in force")
+    def test_followed_ids_state_their_expiry_and_a_mount_of_the_file_keeps_no_list(self):
+        listed, mounted = self.fetch("--format", "ids"), self.folder / "mounted"
+        latest = [self.last - 1]
+        mirror = self.serve(lambda asked: asked.reply(self.file(asked.path.replace("latest", str(latest[0])))))
+        self.set_clock(-1)
+        self.follow(mirror, "--no-state", kind="ids")
+        self.await_list("relay-")
+        first = self.out.read_text()
+        mounted.touch()
+        run("mount", "--bind", "-o", "ro", self.out, mounted)
+        self.addCleanup(run, "umount", mounted)
+        with self.out.open() as slow_reader:
+            latest[0] = self.last
+            self.set_clock(self.epoch_s)
+            self.await_list("valid_until=" + re.findall(r"valid until (\S+): ", listed.stderr)[0])
+            self.assertFalse(until(lambda: mounted.read_text() != first, 1))
+            self.assertEqual(slow_reader.read(), first)
+        *ids, expiry = self.out.read_text().splitlines()
+        self.assertEqual((ids, len(expiry)), (listed.stdout.splitlines(), 65))  # An id has at most 64.
+        need(lambda: mounted.read_text().split() == ["0" * 40, "F" * 40], "the refusal in the mounted file")
 
-    def test_a_list_is_withdrawn_though_its_hook_or_a_script_has_edited_it(self):
-        appends, rewrites = 'echo "StrictNodes 1" >>"$DRIFTWAY_FILE"', 'sed -i "1a #" "$DRIFTWAY_FILE"'
-        cases = [(kind, hook, "true") for kind in ("torrc", "ids") for hook in (appends, rewrites)]
-        cases += [(kind, "true", after) for kind in ("torrc", "ids") for after in (appends, 'touch "$DRIFTWAY_FILE"')]
-        cases += [("torrc", "true", rewrites)]
-        for place, (kind, hook, after) in enumerate(cases):
-            path = self.folder / f"list{place}"
-            self.assertEqual(self.fetch("--format", kind, "--out", path, "--hook", hook).returncode, 0)
-            run("sh", "-c", after, env=os.environ | {"DRIFTWAY_FILE": str(path)})
-            self.assertNotIn("F" * 40, path.read_text())
-        self.set_clock(DAY_S)
-        need(lambda: not running_fetches(), "the end of what fetch left running")
-        for place, case in enumerate(cases):
-            text = (self.folder / f"list{place}").read_text()
-            self.assertEqual(("F" * 40 in text, text.count("StrictNodes")), (True, case.count(appends)), case)
-            self.assertNotRegex(text.rpartition("/ExitNodes")[2], r"relay-|127\.")
+    def test_the_vanguards_secret_lasts_and_is_its_owners_alone(self):
+        kept = self.folder / f".{self.out.name}.vanguards"
 
-    def test_a_list_is_withdrawn_though_an_editor_has_replaced_it_with_more_or_fewer_lines(self):
-        edits = ("$a mine", "2i mine", "2d", "2c mine", "s/$/\\r/")
-        cases = [(kind, edit) for kind in ("ids", "csv") for edit in edits] + [("json", "$a mine")]
-        for place, (kind, edit) in enumerate(cases):
-            path = self.folder / f"list{place}"
-            path.touch()
-            self.assertEqual(self.fetch("--format", kind, "--out", path, "--hook", "true").returncode, 0)
-            run("sed", "-i", edit, path)
-            self.assertIn("relay-", path.read_text())
-        self.set_clock(DAY_S)
-        need(lambda: not running_fetches(), "the end of what fetch left running")
-        for place, (kind, edit) in enumerate(cases):
-            refusal = self.folder / f"refusal.{kind}"
-            self.fetch("--format", kind, "--out", refusal)
-            mine = ["mine"] if "mine" in edit else []
-            text = (self.folder / f"list{place}").read_text()
-            self.assertEqual(text.splitlines(), refusal.read_text().splitlines() + mine, (kind, edit))
+        def secret_after_a_run():
+            process = self.follow(self.honest, "--hop", "middle", umask=0)
+            self.await_list(f"Epoch {self.last},")
+            self.assertEqual(set(re.findall(r"[0-9A-Fa-f]{64}|127\.", self.out.read_text())), set())
+            process.terminate()
+            self.assertEqual((process.wait(PATIENCE_S), kept.stat().st_mode & 0o777), (0, 0o600))
+            return kept.read_bytes()
 
-    @known_bug("an-editor-ends-a-lists-keeper")
-    def test_a_list_is_withdrawn_though_it_was_rewritten(self):
-        self.assertEqual(self.fetch("--format", "torrc", "--out", self.out).returncode, 0)
-        run("sed", "-i", "1d", self.out)
-        self.set_clock(DAY_S)
-        need(lambda: not running_fetches(), "the end of what fetch left running")
-        promise(NOBODY in self.out.read_text(), "the expired list is still in force")
+        first = secret_after_a_run()
+        self.assertEqual(secret_after_a_run(), first)
+        kept.chmod(0o640)
+        self.assertNotEqual(secret_after_a_run(), first)
+        self.assertNotRegex(self.fetch("--format", "torrc", "--hop", "middle").stdout, "[0-9a-f]{64}")
 
-    def test_an_earlier_run_does_not_take_over_a_list_that_is_rewritten_at_once(self):
-        paths = [self.folder / f"list{place}" for place in range(5)]
-        for path in paths:
-            self.fetch("--format", "torrc", "--out", path)
-            self.fetch("--format", "torrc", "--out", path, "--hop", "entry")
-            run("sed", "-i", "1a #", path)
-        self.set_clock(DAY_S)
-        need(lambda: not running_fetches(), "the end of what fetch left running")
-        for path in paths:
-            self.assertIn(f"EntryNodes {NOBODY}", path.read_text())
-
-    def test_a_hook_that_edits_the_refusal_is_repeated_if_it_fails(self):
-        fails_once = f'echo >>"$DRIFTWAY_FILE"; [ "$DRIFTWAY_REFUSAL" ] && mkdir {self.folder}/first && exit 1'
-        self.fetch("--format", "torrc", "--out", self.out, "--hook", f"{fails_once}; {self.hook[1]}")
-        self.set_clock(DAY_S)
-        self.await_call(" 0 the list expired")
-
-    def test_an_unknown_command_spares_a_list_and_a_refusal_without_a_hook_gets_the_lists(self):
-        self.fetch("--format", "torrc", "--out", self.out, *self.hook)
-        self.audit("verify", self.out)
-        self.assertNotIn(NOBODY, self.out.read_text())
-        self.assertIn("now allows no relay", self.fetch("--out", self.out, "--typo").stderr)
-        self.await_call(" 0 another run")
-
-    def test_only_the_last_run_keeps_a_list(self):
-        for kind, hook in (("ids", "true"), ("torrc", "true"), ("torrc", 'echo >>"$DRIFTWAY_FILE"')):
-            for _ in range(3):
-                self.fetch("--format", kind, "--out", self.out, "--hook", hook)
-            need(lambda: len(running_fetches()) == 1, "one keeper")
+    def test_a_malformed_command_line_changes_no_file(self):
+        self.fetch("--out", self.out)
+        before = self.out.read_text()
+        done = self.fetch("--format", "ids", "--out", self.out, *self.hook, "--typo")
+        self.assertGreaterEqual(done.returncode, 100)
+        self.assertEqual((self.out.read_text(), done.stdout, self.calls.exists()), (before, "", False))
 
     def test_follow_refuses_when_its_consensus_runs_out_between_two_refreshes(self):
         hung = self.serve(lambda _: threading.Event().wait())
         self.follow(hung, "--timeout", "3600", "--consensus", self.consensus(lambda _: "Exit", ends_in_s=2 - DAY_S))
         self.await_list(f"Epoch {self.last},")
         self.set_clock(3)
-        self.await_list(NOBODY)
+        self.await_list(REFUSED)
 
     def test_follow_notices_each_removal_by_its_hook(self):
         self.fetch()
@@ -589,7 +448,7 @@ class ChoiceTest(MirrorsTest):
             need(lambda p=process: self.out.exists() or p.poll(), "the list")
             self.assertIsNone(process.poll())
             process.send_signal(ending)
-            self.assertEqual((process.wait(PATIENCE_S), NOBODY in self.out.read_text()), (0, True))
+            self.assertEqual((process.wait(PATIENCE_S), REFUSED in self.out.read_text()), (0, True))
 
     def test_a_hook_that_touches_the_file_is_not_run_again_and_again(self):
         self.fetch()

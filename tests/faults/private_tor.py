@@ -1,5 +1,6 @@
 """A Tor network of its own, on loopback, with a router at each given address."""
 
+import contextlib
 import re
 import shutil
 import socket
@@ -44,6 +45,9 @@ class TorClient(Tor):
         except OSError:
             return ""
 
+    def option(self, name: str) -> str:
+        return "".join(re.findall(f"{name}=(.*)", self.ask(f"GETCONF {name}")))
+
     def circuits(self) -> set[tuple[str, tuple[str, ...]]]:
         """The purpose and the fingerprints of each that is built."""
         built = re.findall(r"\d+ BUILT (\S+) (.*)PURPOSE=(\w+)", self.ask("GETINFO circuit-status"))
@@ -55,14 +59,17 @@ class TorClient(Tor):
             for path, flags, purpose in built
         }
 
-    def reaches(self, host: str, port: int, user: str = "", seconds: float = 10) -> bool:
+    def stream(self, host: str, port: int, user: str = "", seconds: float = 10) -> socket.socket | None:
         """Each user gets a circuit of its own."""
-        try:
-            with socket.create_connection(("127.0.0.1", self.socks_port), seconds) as stream:
-                stream.sendall(b"\4\1" + struct.pack(">HI", port, 1) + f"{user}\0{host}\0".encode())
-                return stream.recv(8)[1:2] == b"\x5a"
-        except OSError:
-            return False
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.socks_port), seconds) as stream:
+            stream.sendall(b"\4\1" + struct.pack(">HI", port, 1) + f"{user}\0{host}\0".encode())
+            if stream.recv(8)[1:2] == b"\x5a":
+                return stream.dup()
+        return None
+
+    def reaches(self, host: str, port: int, user: str = "", seconds: float = 10) -> bool:
+        with self.stream(host, port, user, seconds) or contextlib.nullcontext() as stream:
+            return stream is not None
 
     def reach(self, host: str, port: int, user: str) -> None:
         """Tries until it does. Tor would remember for minutes that a router or an onion was not yet up."""
@@ -81,8 +88,9 @@ class TorClient(Tor):
 
 
 class PrivateTor:
-    def __init__(self, folder: Path, addresses: list[str]) -> None:
-        self.folder, self.next_port = folder, 9050
+    def __init__(self, folder: Path, addresses: list[str], more: dict[int, str] | None = None) -> None:
+        """`more` has further settings, by a router's place."""
+        self.folder, self.next_port, self.more = folder, 9050, more or {}
         self.shared = "TestingTorNetwork 1\nShutdownWaitLength 0\nNumCPUs 1\nGeoIPFile /none\nGeoIPv6File /none\n"
         self.address_of: dict[str, str] = {}  # By fingerprint.
         self.running: list[Tor] = []
@@ -122,7 +130,8 @@ class PrivateTor:
         if place < AUTHORITIES:  # A guard must be Fast and Stable too, which by default some routers are not.
             settings += f"""DirPort {address}:{DIR_PORT + place}\nAuthoritativeDirectory 1\nV3AuthoritativeDirectory 1
                 TestingDirAuthVoteExit *\nTestingDirAuthVoteGuard *\nTestingDirAuthVoteHSDir *
+                AuthDirHasIPv6Connectivity 1
                 AuthDirFastGuarantee 0\nAuthDirVoteStableGuaranteeMTBF 0\nAuthDirVoteStableGuaranteeMinUptime 0
                 TestingV3AuthInitialVotingInterval 10\nTestingV3AuthInitialVoteDelay 2\nTestingV3AuthInitialDistDelay 2
                 V3AuthVotingInterval 20\nV3AuthVoteDelay 2\nV3AuthDistDelay 2\nV3AuthNIntervalsValid 10\n"""
-        self.running.append(Tor(self.folder / f"router{place}", self.shared + settings))
+        self.running.append(Tor(self.folder / f"router{place}", self.shared + settings + self.more.get(place, "")))

@@ -1,12 +1,11 @@
 """No name goes around a proxy, and a torrc never closes the road by which it is renewed."""
 
 import socket
-import subprocess
 import threading
 import unittest
 
 from mirrors import MirrorsTest
-from network import PROGRAM, run
+from network import run
 
 ONION = "a" * 56 + ".onion"
 
@@ -88,8 +87,8 @@ class ProxiesTest(MirrorsTest):
         for options, environment in (
             (["--proxy", proxy], {}),
             (["--proxy", "127.0.0.1:9050", "--follow", "--hop", "entry", "--out", self.folder / "out"], {}),
-            (["--proxy", "[::1]:9050", "--follow", "--out", self.folder / "out"], {}),
-            (["--proxy", "socks5h://localhost/run/tor/socks", "--follow", "--out", self.folder / "out"], {}),
+            (["--proxy", "http://127.0.0.1:9050", "--follow", "--out", self.folder / "out"], {}),
+            (["--proxy", "socks5h://me:pw@127.0.0.1:9050", "--follow", "--out", self.folder / "out"], {}),
             ([], {"all_proxy": proxy}),
         ):
             done = self.audit(*fetch, *options, **environment)
@@ -98,29 +97,6 @@ class ProxiesTest(MirrorsTest):
         self.assertEqual(self.audit(*own_node, all_proxy=proxy).returncode, 0)
         self.audit(*fetch, "--proxy", proxy, "--separate-proxy")
         self.assertTrue(requests)
-
-    def test_a_follower_fetches_nothing_through_a_tor_that_its_gate_could_not_reach(self):
-        server = self.enterContext(socket.create_server(("::1", 9050), family=socket.AF_INET6))
-        server.setblocking(False)
-        follow = ["--follow", "--format", "torrc", "--out", self.folder / "out", "--proxy", "localhost:9050"]
-        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", "mirror.test", "--timeout", "1", *follow]
-        with subprocess.Popen(command, env=self.environment, stderr=subprocess.PIPE, text=True) as follower:
-            next(line for line in follower.stderr if "passed over" in line)
-            follower.kill()
-        self.assertRaises(BlockingIOError, server.accept)
-
-    def test_a_follower_that_its_tor_turns_away_too_ends_with_the_cause(self):
-        server, out = socket.create_server(("127.0.0.1", 9050)), self.folder / "out"
-
-        def hang_up():
-            while True:
-                server.accept()[0].close()
-
-        threading.Thread(target=hang_up, daemon=True).start()
-        follow = ["--follow", "--format", "torrc", "--out", out, "--proxy", "127.0.0.1:9050"]
-        done = self.audit("fetch", "--checkpoint", self.genesis, "--from", "mirror.test", *follow)
-        self.assertEqual((done.returncode, "is forwarded" in done.stderr), (1, True))
-        self.assertIn("F" * 40, out.read_text())
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
-"""Real Tors, on a private network, keep each hop of each kind of circuit among the relays of a fragment."""
+"""Real Tors, on a private network, keep each hop among the relays of a list, and only while its verdict is valid."""
 
 import contextlib
 import csv
+import os
 import re
 import shutil
 import signal
@@ -11,48 +12,84 @@ import subprocess
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from known_bugs import known_bug, promise
-from mirrors import MirrorsTest
-from network import PROGRAM, need, until
-from private_tor import PrivateTor
+from mirrors import DAY_S, MirrorsTest
+from network import PROGRAM, need, run, until
+from private_tor import OR_PORT, PrivateTor, TorClient
 
 STREAMS = 8
 ONION_PURPOSES = {"HS_CLIENT_REND", "HS_SERVICE_INTRO", "HS_SERVICE_REND"}  # These stay open, so they must be seen.
-# Tor makes no circuit for these by adding a hop to a spare one.
-NEVER_EXTENDED = ("GENERAL", "CONFLUX", "HS_CLIENT_REND", "HS_SERVICE_INTRO")
+LISTED, OTHERS = "AT,BG,HU,LU", "CH,MX,TH,UA"  # The relays of each are at one of the three addresses.
+CLOSED = "F" * 40
+CONTAINER = ["unshare", "--pid", "--fork", "--mount-proc"]
 
 
 def restricted(hop, purpose, path):
     """A circuit of one hop only fetches Tor's directory. Those for onion services have no exit."""
     if len(path) == 1 or (hop == "exit" and not purpose.startswith(("GENERAL", "CONFLUX"))):
         return []
-    middles = path[1:-1] if purpose.startswith(NEVER_EXTENDED) else path[1:2]
-    return {"entry": path[:1], "middle": middles, "exit": path[-1:]}[hop]
+    return {"entry": path[:1], "middle": path[1:-1], "exit": path[-1:]}[hop]
+
+
+def side_by_side(work, cases):
+    with ThreadPoolExecutor(len(cases)) as pool:
+        return list(pool.map(work, cases))
+
+
+def innermost(pid):
+    """The last of a line of processes."""
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return innermost(int(children[0])) if children else pid
 
 
 @unittest.skipUnless(shutil.which("tor"), "its package starts a service, so `make test` does not install it")
 class TorTest(MirrorsTest):
     def setUp(self):
         super().setUp()
-        addresses = sorted({row["address"] for row in csv.DictReader(self.fetch().stdout.splitlines())})
-        self.network = PrivateTor(self.folder, addresses * 3)
-        self.addCleanup(self.network.stop)
+        self.addresses = self.addresses_of()
         self.port = int(self.honest.rpartition(":")[2])
 
+    def start_network(self, routers_at_each=4, more=None):
+        self.network = PrivateTor(self.folder, self.addresses * routers_at_each, more)
+        self.addCleanup(self.network.stop)
+
+    def command(self, *options):
+        return ["fetch", "--checkpoint", self.genesis, "--any-evidence", "--no-state", *options]
+
     def fetch(self, *options):
-        return self.audit("fetch", "--checkpoint", self.genesis, "--from", self.honest, "--any-evidence", *options)
+        done = self.audit(*self.command("--from", self.honest, *options))
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return done.stdout
 
-    def write_fragment(self, name, hop, *choice):
-        return self.fetch("--format", "torrc", "--hop", hop, "--out", self.folder / f"{name}.conf", *choice).returncode
+    def addresses_of(self, *choice):
+        return sorted({row["address"] for row in csv.DictReader(self.fetch(*choice).splitlines())})
 
-    def tor_with(self, name, hop, *choice, settings=""):
-        """Returns it, and the fingerprints of the routers that its fragment allows."""
-        self.assertEqual(self.write_fragment(name, hop, *choice), 0)
-        names = (self.folder / f"{name}.conf").read_text().split()[-1].replace("$", "").split(",")
-        listed = {each for each, address in self.network.address_of.items() if each in names or address in names}
-        self.assertLessEqual(len(listed), len(self.network.address_of) / 2)
-        return self.network.client(name, f"{settings}%include {self.folder / name}.conf\n"), listed
+    def routers_of(self, *choice):
+        addresses = self.addresses_of(*choice)
+        return {each for each, address in self.network.address_of.items() if address in addresses}
+
+    def follow(self, name, control, *options, prefix=(), source=None, **environment):
+        words = self.command("--from", source or self.honest, "--follow", "--format", "torrc", "--control", control)
+        with (self.folder / f"{name}.said").open("a") as log:
+            command = [*prefix, PROGRAM, *words, "--out", self.folder / f"{name}.conf", *options]
+            process = subprocess.Popen(command, env=self.environment | environment, stderr=log)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def await_words(self, name, words):
+        need(lambda: words in (self.folder / f"{name}.said").read_text(), f"{name} to say {words}")
+
+    def followed_tor(self, name, *options, settings="", **more):
+        """Returns a Tor that includes the fragment, and its follower."""
+        follower = self.follow(name, f"127.0.0.1:{self.network.next_port + 1}", *options, **more)
+        need((self.folder / f"{name}.conf").exists, "the fragment")
+        return self.network.client(name, f"{settings}%include {self.folder / name}.conf\n"), follower
+
+    def await_list(self, tor, option="ExitNodes"):
+        return set(re.findall(r"[0-9A-F]{40}", need(lambda: CLOSED not in (now := tor.option(option)) and now, option)))
 
     def service(self, name):
         return f"HiddenServiceDir {self.folder / name}.onion\nHiddenServicePort {self.port}\n"
@@ -61,61 +98,204 @@ class TorTest(MirrorsTest):
         path = self.folder / f"{name}.onion/hostname"
         return need(lambda: path.exists() and path.read_text().strip(), "the onion's name")
 
-    def check(self, name, hop, tor, listed):
-        """It visits its own onion service, and so builds both halves of each such circuit."""
-        streams = [(host, str(user)) for user, host in enumerate(["127.0.0.1", self.onion_of(name)] * STREAMS)]
-        circuits = set()
-        for host, user in streams:
-            tor.reach(host, self.port, user)
-            circuits |= tor.circuits()
-        self.assertLessEqual(ONION_PURPOSES, {purpose for purpose, _ in circuits})
-        for purpose, path in circuits:
-            self.assertFalse(hop == "exit" and purpose.startswith("CONFLUX"), "its exit could outlive a reload")
-            self.assertLessEqual(set(restricted(hop, purpose, path)), listed, f"{name}: {purpose} over {path}")
-
-        self.write_fragment(name, hop, "--country", "SG")
-        tor.process.send_signal(signal.SIGHUP)
-        need(lambda: "F" * 40 in tor.ask("GETINFO config-text"), f"{name} to reload")
-        stopped = streams[:1] if hop == "exit" else streams[:2]
-        self.assertFalse(any(tor.reaches(host, self.port, user, 3) for host, user in stopped), name)
-
     def test_each_hop_keeps_to_its_list_and_a_refusal_carries_nothing(self):
-        shutil.copy(self.network.consensus.with_name("cached-certs"), self.folder)
+        self.start_network()
         self.environment["DRIFTWAY_TOR_AUTHORITIES"] = ",".join(re.findall(r"v3ident=(\w+)", self.network.shared))
-        self.assertEqual(self.fetch("--consensus", self.network.consensus.with_name("cached-consensus")).returncode, 0)
-        consensus = ["--consensus", shutil.copy(self.network.consensus, self.folder / "consensus")]
-        cases = [(hop, hop, "--country", "NL") for hop in ("entry", "middle", "exit")]
-        cases += [
-            ("routers", "middle", "--country", "NL", *consensus),
-            ("lone", "entry", "--country", "CH", *consensus),
-        ]
-        tors = [(*case[:2], *self.tor_with(*case, settings=self.service(case[0]))) for case in cases]
-        with ThreadPoolExecutor(len(tors)) as pool:
-            list(pool.map(lambda each: self.check(*each), tors))
+        for consensus in (self.network.consensus, self.network.consensus.with_name("cached-consensus")):
+            self.fetch("--consensus", consensus)
+        cases = []
+        for name, hop, country in (
+            *((hop, hop, LISTED) for hop in ("entry", "middle", "exit")),
+            ("lone", "entry", "CH"),
+        ):
+            tor, _ = self.followed_tor(name, "--hop", hop, "--country", country, settings=self.service(name))
+            cases.append((name, hop, tor, self.routers_of("--country", country)))
+        records = []
+        for _, hop, _, listed in cases[:3]:
+            name, record = f"printed-{hop}", self.fetch("--format", "torrc", "--hop", hop, "--country", LISTED)
+            records.append((name, hop, self.network.client(name, self.service(name) + record), listed))
+
+        def visit(case):
+            """It visits its own onion service, and so builds both halves of each such circuit."""
+            name, hop, tor, listed = case
+            self.assertLessEqual(len(listed), len(self.network.address_of) / 2)
+            circuits = set()
+            for user, host in enumerate(["127.0.0.1", self.onion_of(name)] * STREAMS):
+                tor.reach(host, self.port, str(user))
+                circuits |= tor.circuits()
+            self.assertLessEqual(ONION_PURPOSES, {purpose for purpose, _ in circuits})
+            for purpose, path in circuits:
+                self.assertFalse(name == "exit" and purpose.startswith("CONFLUX"), "its exit could outlive its list")
+                hops = restricted(hop, purpose, path)[: 1 if name == "printed-middle" else None]  # It extends spares.
+                self.assertLessEqual(set(hops), listed, f"{name}: {purpose} over {path}")
+            return self.enterContext(need(lambda: tor.stream("127.0.0.1", self.port), "a stream that stays open"))
+
+        def check_closed(pair):
+            (name, hop, tor, _), stream = pair
+            need(lambda: CLOSED in tor.option(f"{hop.title()}Nodes"), f"{name} to close")
+            self.assertEqual(stream.recv(1), b"", name)
+            hosts = ["127.0.0.1"] if hop == "exit" else ["127.0.0.1", self.onion_of(name)]
+            self.assertFalse(any(tor.reaches(host, self.port, str(user), 3) for user, host in enumerate(hosts)), name)
+
+        streams = side_by_side(visit, cases + records)
+        self.set_clock(DAY_S)
+        side_by_side(check_closed, list(zip(cases, streams, strict=False)))
+
+    def test_no_list_outlives_its_verdict_whatever_befalls_its_follower_or_its_file(self):
+        self.start_network(1)
+        expiry = re.findall(r"valid until (\S+)\.", self.fetch("--format", "torrc"))[0]
+        self.clock.write_text(expiry.replace("T", " ").removesuffix("Z"))  # It stands still in the last second.
+        tors = {name: self.followed_tor(name) for name in ("killed", "stopped", "ended", "edited")}
+        tors |= {name: self.followed_tor(name, prefix=CONTAINER) for name in ("first-stopped", "first-ended")}
+        tors["container killed"] = self.followed_tor("shell", prefix=[*CONTAINER, "sh", "-c", '"$@"; true', "-"])
+        side_by_side(lambda name: tors[name][0].reach("127.0.0.1", self.port, ""), tors)
+
+        edited = tors["edited"][0]
+        for command in ["SIGNAL RELOAD"] * 4 + [f"SETCONF ExitNodes={'A' * 40}"]:
+            listed = self.await_list(edited)
+            edited.ask(command)
+            need(lambda listed=listed: self.await_list(edited) >= listed, "the list again")
+            need(
+                lambda: "info=1" in edited.ask("GETINFO status/enough-dir-info"), "paths before Tor's next consensus", 5
+            )
+        run("sed", "-i", "1d", self.folder / "edited.conf")
+
+        def befall(name):
+            tor, follower = tors[name]
+            pid = innermost(follower.pid)
+            if name.endswith("ended"):
+                first = int(Path(f"/proc/{pid}/stat").read_text().split()[3])
+                os.kill(pid if name == "ended" else first, signal.SIGTERM)
+                self.assertEqual((follower.wait(60), CLOSED in tor.option("ExitNodes")), (0, True), name)
+            elif name != "edited":
+                os.kill(pid, signal.SIGKILL if name.endswith("killed") else signal.SIGSTOP)
+                self.assertEqual(tor.process.wait(60), 0, name)
+                tor.start()
+
+        side_by_side(befall, tors)
+        self.set_clock(DAY_S)
+        for name, (tor, _) in tors.items():
+            need(lambda tor=tor: CLOSED in tor.option("ExitNodes"), f"{name} to close")
+        self.assertFalse(any(side_by_side(lambda name: tors[name][0].reaches("127.0.0.1", self.port, "", 5), tors)))
+
+    def test_two_followers_share_a_tor_through_its_reloads(self):
+        self.start_network()
+        control = f"127.0.0.1:{self.network.next_port + 1}"
+        entries = self.follow("entries", control, "--hop", "entry", "--country", LISTED)
+        self.await_words("entries", "valid until")
+        tor, _ = self.followed_tor("exits", "--country", OTHERS, settings=f"%include {self.folder}/entries.conf\n")
+        for user in range(3):
+            tor.reach("127.0.0.1", self.port, str(user))
+            for purpose, path in tor.circuits():
+                self.assertLessEqual(set(restricted("entry", purpose, path)), self.routers_of("--country", LISTED))
+                self.assertLessEqual(set(restricted("exit", purpose, path)), self.routers_of("--country", OTHERS))
+            tor.ask("SIGNAL RELOAD")
+        entries.terminate()
+        entries.wait()
+        self.await_list(tor)
+        self.assertFalse(tor.reaches("127.0.0.1", self.port, "", 3))
+        need(lambda: tor.option("__ReloadTorrcOnSIGHUP") == "1", "Tor to read its files at a reload")
+
+    def test_a_follower_logs_in_as_tor_asks_and_takes_only_the_tor_that_reads_its_file(self):
+        hashed = run("tor", "--quiet", "--hash-password", 'a "b"').split()[-1]
+        socket_path, cookie = self.folder / "private/control", self.folder / "other cookie"
+        socket_path.parent.mkdir(0o700)
+        cookie.write_bytes(bytes(32))
+        for place, (settings, environment, words) in enumerate(
+            (
+                ("CookieAuthentication 1", {}, "now gets the list"),
+                ("CookieAuthentication 1", {"TOR_CONTROL_COOKIE_AUTH_FILE": str(cookie)}, "cookie is not the one"),
+                (f"HashedControlPassword {hashed}", {"TOR_CONTROL_PASSWD": 'a "b"'}, "now gets the list"),
+                (f"HashedControlPassword {hashed}", {"TOR_CONTROL_PASSWD": "a"}, "refuses AUTHENTICATE"),
+                (f"HashedControlPassword {hashed}", {}, "set TOR_CONTROL_PASSWD"),
+                (f"%include {self.folder}/tor0.conf", {}, "it has not read"),
+            )
+        ):
+            name = f"tor{place}"
+            follower = self.follow(name, socket_path, **environment)
+            self.await_words(name, "valid until")
+            lines = f"DisableNetwork 1\nControlSocket {socket_path}\n%include {self.folder / name}.conf\n{settings}\n"
+            tor = TorClient(self.folder / name, lines, 9050)
+            self.await_words(name, words)
+            follower.kill()
+            self.assertEqual(bool(until(lambda tor=tor: tor.process.poll() is not None, 2)), "now gets" in words)
+            tor.stop()
+
+    def test_saving_tors_settings_keeps_no_list(self):
+        self.start_network(1)
+        tor, follower = self.followed_tor("saved")
+        torrc = tor.folder.with_suffix(".torrc")
+        self.await_list(tor)
+        self.assertIn("250 OK\n250 OK", tor.ask("SAVECONF"))
+        self.await_words("saved", "it has not read")
+        self.assertIn(CLOSED, torrc.read_text())
+
+        Path(f"{torrc}.orig.1").rename(torrc)
+        tor.ask("SIGNAL RELOAD")
+        self.await_list(tor)
+        follower.send_signal(signal.SIGSTOP)
+        tor.ask("SAVECONF")
+        follower.kill()
+        tor.process.wait(60)
+        self.assertNotIn(CLOSED, torrc.read_text())
+        tor.start()
+        self.follow("saved", f"127.0.0.1:{tor.socks_port + 1}")
+        need(lambda: CLOSED in torrc.read_text(), "the next follower to close the hop")
+
+    @known_bug("saveconf-can-keep-a-list")
+    def test_saving_keeps_no_list_though_tor_wrote_the_torrc(self):
+        self.start_network(1)
+        tor, _ = self.followed_tor("saved")
+        torrc = tor.folder.with_suffix(".torrc")
+        self.await_list(tor)
+        header = "# This file was generated by Tor; if you edit it, comments will not be preserved\n"
+        torrc.write_text(header + torrc.read_text())
+        tor.ask("SAVECONF")
+        promise(until(lambda: CLOSED in torrc.read_text(), 3), "the torrc has the list")
+
+    def test_tor_enters_only_at_addresses_that_were_timed(self):
+        with_ipv6 = range(len(self.addresses))
+        self.start_network(2, {place: f"ORPort [fd00::1]:{OR_PORT + place}\n" for place in with_ipv6})
+        need(lambda: self.network.consensus.read_text().count("\na [") == len(with_ipv6), "the IPv6 addresses")
+        untimed, prefers = set(list(self.network.address_of)[: len(with_ipv6)]), "ClientPreferIPv6ORPort 1\n"
+        usual, _ = self.followed_tor("usual", "--hop", "entry")
+        preferring, _ = self.followed_tor("preferring", "--hop", "entry", settings=prefers)
+        recorded = self.network.client("record", prefers + self.fetch("--format", "torrc", "--hop", "entry"))
+        self.assertTrue(self.await_list(usual, "EntryNodes") & untimed)
+        self.assertEqual(usual.option("ClientUseIPv6"), "0")
+        self.assertFalse(self.await_list(preferring, "EntryNodes") & untimed)
+        for user in range(STREAMS):
+            recorded.reach("127.0.0.1", self.port, str(user))
+        links = [line for line in run("ss", "-Htnp").splitlines() if f"pid={recorded.process.pid}," in line]
+        self.assertTrue(links)
+        self.assertNotIn("fd00::1", "".join(links))
+
+    def test_a_relay_whose_tor_has_the_list_keeps_conflux_for_others(self):
+        self.start_network(2)
+        port = OR_PORT + 99
+        settings = f"""Nickname own\nAddress 127.0.0.1\nORPort 127.0.0.1:{port}\nAssumeReachable 1\nExitRelay 1
+            ExitPolicy accept *:*\nServerDNSDetectHijacking 0\nServerDNSResolvConfFile {self.folder}/resolv.conf\n"""
+        relay, _ = self.followed_tor("relay", settings=settings)
+        need(lambda: "PROGRESS=100" in relay.ask("GETINFO status/bootstrap-phase"), "the end of its start")
+        need(lambda: "\nr own " in self.network.consensus.read_text(), "the relay in the consensus")
+        fingerprint = (relay.folder / "fingerprint").read_text().split()[1]
+        stranger = self.network.client("stranger", f"ExitNodes {fingerprint}\n")
+        stranger.reach("127.0.0.1", self.port, "")
+        need(lambda: "CONFLUX_LINKED" in stranger.ask("GETINFO circuit-status"), "a stranger's conflux")
+        relay.reach("127.0.0.1", self.port, "")
+        self.assertNotIn("CONFLUX", relay.ask("GETINFO circuit-status"))
+        self.assertNotIn("BadExit", relay.folder.with_suffix(".log").read_text())
 
     def test_a_follower_behind_the_tor_that_it_restricts_recovers_and_lets_nobody_else_out(self):
-        out, unix_port, latest = self.folder / "exits.conf", self.folder / "socks", [self.last - 1]
-        out.write_text("")
-        ports = f"SocksPort unix:{unix_port} WorldWritable\nSocksPort [::1]:9000\n"
-        tor = self.network.client("own", f"{ports}SocksPolicy accept 127.0.0.1\n%include {out}\n")
-        tor.reach("127.0.0.1", self.port, "")
+        self.start_network()
+        unix_port, latest, out = self.folder / "socks", [self.last - 1], self.folder / "own.conf"
         mirror = self.serve(lambda asked: asked.reply(self.file(asked.path.replace("latest", str(latest[0])))))
-        command = [
-            PROGRAM,
-            "fetch",
-            "--follow",
-            "--checkpoint",
-            self.genesis,
-            "--from",
-            mirror,
-            "--any-evidence",
-            "--no-state",
-        ]
-        command += ["--proxy", f"localhost:{tor.socks_port}", "--country", "NL", "--format", "torrc", "--out", out]
-        follower = subprocess.Popen([*command, "--hook", f"kill -HUP {tor.process.pid}"], env=self.environment)
-        self.addCleanup(follower.wait)
-        self.addCleanup(follower.kill)
+        ports = f"SocksPort unix:{unix_port} WorldWritable\nSocksPort [::1]:9000\n"
+        proxy = ["--proxy", f"localhost:{self.network.next_port}"]
+        tor, _ = self.followed_tor("own", *proxy, "--country", LISTED, settings=ports, source=mirror)
         need(lambda: "Epoch" in out.read_text(), "the first list", 240)
+        self.await_list(tor)
+        tor.reach("127.0.0.1", self.port, "")
 
         site = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         site.setblocking(False)
@@ -126,47 +306,48 @@ class TorTest(MirrorsTest):
                 (socket.AF_INET6, ("::1", 9000)),
                 (socket.AF_UNIX, str(unix_port)),
             ):
-                stream = self.enterContext(socket.socket(family))
-                with contextlib.suppress(ConnectionError):
-                    stream.connect(port)
-                    stream.sendall(b"\4\1" + struct.pack(">H", site.getsockname()[1]) + b"\x7f\0\0\1\0")
+                stream = waiting.enter_context(socket.socket(family))
+                stream.connect(port)
+                stream.sendall(b"\4\1" + struct.pack(">H", site.getsockname()[1]) + b"\x7f\0\0\1\0")
 
-        def tor_has(line):
-            return line in tor.ask("GETINFO config-text")
-
-        need(lambda: tor_has("ExitNodes 127."), "Tor to take the list")
-        tor.ask(f"SETCONF ExitNodes={'A' * 40}")  # So that these still wait for a circuit at the refusal.
-        leave_streams_waiting()
-        self.set_clock(5.5 * self.epoch_s)  # Only the last verdict is still valid.
-        need(lambda: tor_has("F" * 40), "the refusal")
-        leave_streams_waiting()
-        need(lambda: tor_has("SocksTimeout"), "Tor's exits to return")
-        leave_streams_waiting()
-        time.sleep(3)
-        self.assertTrue(tor_has("ConfluxEnabled 0"))
+        with contextlib.ExitStack() as waiting:
+            listed = self.routers_of("--country", LISTED)
+            tor.ask(f"SETCONF ExcludeExitNodes={','.join(listed)}")  # So that these still wait for a circuit.
+            leave_streams_waiting()
+            need(lambda: tor.ask("GETINFO stream-status").count(f":{site.getsockname()[1]}") == 3, "them to wait")
+            self.set_clock(5.5 * self.epoch_s)  # Only the last verdict is still valid.
+            need(lambda: "0.0.0.0/0" in tor.option("ExitNodes"), "Tor's exits to return")
+            leave_streams_waiting()
+            time.sleep(3)
+            tor.ask("SIGNAL RELOAD")
+            leave_streams_waiting()
+            time.sleep(3)
+            self.assertEqual(tor.option("ConfluxEnabled"), "0")
+            self.assertRaises(BlockingIOError, site.accept)
 
         latest[0] = self.last
-        need(lambda: f"Epoch {self.last}," in out.read_text() and tor_has("ExitNodes 127."), "the next list", 240)
-        self.assertRaises(BlockingIOError, site.accept)
+        need(lambda: f"Epoch {self.last}," in out.read_text(), "the next list", 240)
         for user in range(STREAMS):
             self.assertTrue(until(lambda user=user: tor.reaches("127.0.0.1", self.port, str(user)), 60))
-        listed = out.read_text().split()[-1].split(",")
         status = tor.ask("GETINFO circuit-status")
         # Until a circuit is built, the last hop that Tor names is not its exit.
-        exits = re.findall(r'(?m)^\d+ BUILT \S*\$(\w{40})[^,\s]* .*SOCKS_USERNAME="\d', status)
+        exits = re.findall(r'(?m)^\d+ BUILT \S*\$(\w{40})[^,\s]* .*SOCKS_USERNAME="\d"', status)
         self.assertGreaterEqual(len(exits), STREAMS)
-        self.assertLessEqual({self.network.address_of[each] for each in exits}, set(listed), status)
+        self.assertLessEqual(set(exits), self.routers_of("--country", LISTED), status)
 
-    @known_bug("tor-extends-spare-circuits")
     def test_no_third_hop_of_an_onion_circuit_leaves_the_middle_list(self):
+        self.start_network()
         service = self.network.client("service", self.service("service"))
-        tor, listed = self.tor_with("middle", "middle", "--country", "NL")
+        tor, _ = self.followed_tor("middle", "--hop", "middle", "--country", LISTED)
+        listed = self.routers_of("--country", LISTED)
+        need(lambda: "PROGRESS=100" in tor.ask("GETINFO status/bootstrap-phase"), "its start to end with no stream")
         service.reach(self.onion_of("service"), self.port, "itself")
-        for user in range(100):
+        for user in range(20):
             tor.reach(self.onion_of("service"), self.port, str(user))
             for purpose, path in tor.circuits():
-                promise(set(path[1:-1]) <= listed, f"{purpose} went over {path}, after {user} streams")
-            time.sleep(2)  # For Tor to build spare circuits.
+                self.assertLessEqual(set(path[1:-1]), listed, f"{purpose} went over {path}, after {user} streams")
+                self.assertFalse(purpose in ("INTERNAL", "HS_VANGUARDS") and len(path) > 1, "a spare circuit")
+            time.sleep(1)  # For Tor to build spare circuits.
 
 
 if __name__ == "__main__":

@@ -1,6 +1,8 @@
 // fetch: the client library on the command line.
+#include <boost/algorithm/string/replace.hpp>
+
 #include "cli/clients/commands.h"
-#include "cli/clients/kept_list.h"
+#include "cli/clients/follow.h"
 #include "cli/common/client_options.h"
 #include "cli/common/command.h"
 #include "cli/common/ending_signals.h"
@@ -8,13 +10,14 @@
 namespace driftway {
 namespace {
 
+constexpr const char* kListLockSuffix = ".driftway-lock";  // A user's `flock` may well hold FILE.lock.
+
 struct FetchOptions {
   client::SessionOptions session;
   HttpOptions http;
   ListOptions list;
-  std::filesystem::path out;
   std::string hook;
-  bool follow = false;
+  std::string control = "127.0.0.1:9051";
   bool has_separate_proxy = false;
 };
 
@@ -29,7 +32,7 @@ RelayList fetch_once(const FetchOptions& options, std::optional<UpdateLock>& loc
     do {
       lock.reset();
       snapshot = session.refresh();
-      if (!options.out.empty()) lock.emplace(options.out, std::stop_token(), kListLockSuffix);
+      if (!options.list.out.empty()) lock.emplace(options.list.out, std::stop_token(), kListLockSuffix);
     } while (lock && session.is_outdated(*snapshot));
   } catch (const client::Failure& failure) {
     if (failure.cause != client::Cause::kCheckpointTooOld) session.next_refresh();
@@ -40,16 +43,16 @@ RelayList fetch_once(const FetchOptions& options, std::optional<UpdateLock>& loc
 }
 
 // A run whose hook fails, or that is ended, as by `timeout` while its mirrors hang, has failed like any other.
-void fetch_into(KeptList& file, const FetchOptions& options, std::optional<EndingSignals>& ending) {
+void fetch_into(ListFile& file, const FetchOptions& options, std::optional<EndingSignals>& ending) {
   std::optional<UpdateLock> lock;
-  if (options.out.empty() && !file.is_restriction()) return write_output(fetch_once(options, lock).text);
+  if (options.list.out.empty() && !options.list.is_bare()) return write_output(fetch_once(options, lock).text);
 
   const EndingSignals& signals = ending.emplace();
   const auto refuse_at = [&](int signal) { file.refuse(fmt::format("fetch was ended by signal {}", signal).c_str()); };
   std::optional watcher = signals.watch(refuse_at);
   const RelayList listing = fetch_once(options, lock);
   watcher.reset();
-  if (options.out.empty()) {
+  if (options.list.out.empty()) {
     ending.reset();
     return write_output(listing.text);
   }
@@ -59,21 +62,31 @@ void fetch_into(KeptList& file, const FetchOptions& options, std::optional<Endin
     refuse_at(signal);
     signals.end_by(signal);
   }
-  if (!file.finish()) throw Error("--hook failed, so {} allows no relay", options.out.string());
-  if (file.is_restriction()) file.withdraw_at(listing.valid_until, signals);
+  if (!file.finish()) throw Error("--hook failed, so {} allows no relay", options.list.out.string());
+  if (options.list.is_torrc()) {
+    tell("{} closes the hop. Tor gets the list only while this command runs with --follow", options.list.out.string());
+  }
+}
+
+// The readers of these would go on using the list after its expiry, when a single run is long gone.
+void check_list_can_expire(const FetchOptions& options) {
+  if (options.list.follows || options.list.out.empty()) return;
+  if (options.list.format == "ids" || (options.list.is_torrc() && !options.hook.empty())) {
+    throw Error("nothing would withdraw this list at its expiry: add --follow. For a record, leave out --out");
+  }
 }
 
 void check_out_is_no_input(const FetchOptions& options) {
   for (const auto& input : {options.session.checkpoint, options.session.state, options.list.groups,
                             options.list.consensus, options.list.certificates()}) {
     std::error_code absent;
-    if (!input.empty() && (input == options.out || std::filesystem::equivalent(input, options.out, absent))) {
+    if (!input.empty() && (input == options.list.out || std::filesystem::equivalent(input, options.list.out, absent))) {
       throw Error("--out would replace {}, which is an input", input.string());
     }
   }
 }
 
-// For where no TorGate can serve. Nothing that a proxy says shows which torrc it reads, so the user must tell.
+// For where a follower cannot get past its own refusal. Only the user can tell where the proxy leads.
 void check_proxy_is_separate(const FetchOptions& options) {
   const std::vector<std::string>& named = options.session.sources;
   const Egress egress = options.http.egress(named);
@@ -82,49 +95,48 @@ void check_proxy_is_separate(const FetchOptions& options) {
   if (!egress.has_proxy() || is_exempt || options.has_separate_proxy) return;
   throw Error(
       "if the proxy leads to the Tor that reads this torrc, the first refusal would cut fetch off from the mirrors for "
-      "good. Only --follow, for the exit hop and with a --proxy at a port of 127.0.0.1, can get past that. Otherwise "
+      "good. Only --follow, for the exit hop and with a SOCKS --proxy that names no user, can get past that. Otherwise "
       "make the proxy a second Tor that does not include the file, and say so with --separate-proxy");
 }
 
-// Only for exits: without a limit on its other hops, Tor would carry its own onion services over any relay.
-std::unique_ptr<TorGate> add_gate(FetchOptions& options) {
-  const std::optional<Endpoint> proxy = TorGate::endpoint_of(options.http.proxy);
-  if (!proxy || !options.follow || options.list.hop != "exit" || options.has_separate_proxy) return nullptr;
-  auto gate = std::make_unique<TorGate>(*proxy);
-  options.list.has_gate = true;
-  options.session.new_transport = [http = options.http, &gate = *gate](std::stop_token stop) {
-    // Always over IPv4, so that a Tor which the gate could not reach fails at once, and not at the first refusal.
-    return make_http_transport(Egress(http, {}), Seconds{http.timeout_s}, std::move(stop),
-                               gate.is_open() ? TorGate::kOwnAddress : "127.0.0.1");
-  };
-  return gate;
+// Returns the name under which the follower uses the proxy, or none if it cannot get past its own refusal.
+// It can only for exits: without a limit on its other hops, Tor would carry its own onion services over any relay.
+std::string name_own_streams(FetchOptions& options) {
+  std::string& proxy = options.http.proxy;
+  const bool is_for_exits = options.list.is_torrc() && options.list.hop == "exit" && !options.list.out.empty();
+  if (!is_for_exits || options.has_separate_proxy || proxy.empty() || proxy.contains('@')) return "";
+  const Egress::Proxy named = Egress({.proxy = proxy}, {}).way_to({}).proxy;
+  if (!named.is_socks()) return "";
+  const std::string user = to_hex(system_entropy());
+  proxy = boost::replace_first_copy(named.url, "://", fmt::format("://{}:-@", user));
+  options.list.is_behind_tor = true;
+  return user;
 }
 
 void run_fetch(FetchOptions options) {
+  ListOptions& list = options.list;
+  if (list.is_torrc() && list.hop.empty()) list.hop = "exit";
+  const std::string own_user = name_own_streams(options);
   connect_session(options.session, options.http);
-  const bool is_torrc = options.list.format == "torrc";
-  if (is_torrc && options.list.hop.empty()) options.list.hop = "exit";
   check_out_is_no_input(options);
-  if (is_torrc) {
-    options.list.torrc_hops = {client::hop_named(options.list.hop).value()};
-    options.list.keep_vanguards_of(options.out);
-  }
-  const std::unique_ptr<TorGate> gate = is_torrc ? add_gate(options) : nullptr;
-  KeptList file(options.list, options.out, options.hook);
+  ListFile file(list, options.hook);
   std::optional<EndingSignals> ending;
+  bool has_succeeded = true;
   try {
-    if (!options.list.hop.empty() && !is_torrc && options.list.consensus.empty()) {
+    if (!list.hop.empty() && !list.is_torrc() && list.consensus.empty()) {
       throw Error("--hop needs --format torrc or --consensus");
     }
-    if (is_torrc && !gate) check_proxy_is_separate(options);
-    options.follow ? file.follow(options.session, gate.get()) : fetch_into(file, options, ending);
+    check_list_can_expire(options);
+    if (list.is_torrc() && !list.is_behind_tor) check_proxy_is_separate(options);
+    if (list.follows) has_succeeded = follow(list, file, options.session, options.control, own_user);
+    if (!list.follows) fetch_into(file, options, ending);
   } catch (const std::exception& error) {
     file.refuse(error.what());
     if (client::cause_of(error) != client::Cause::kTooFewRelays) throw;
     tell("{}", error.what());
     throw CLI::RuntimeError(std::to_underlying(client::Cause::kTooFewRelays));
   }
-  if (!file.finish()) throw CLI::RuntimeError();
+  if (!has_succeeded) throw CLI::RuntimeError();
 }
 
 // CLI11 drops empty items of a list, and takes an empty number for 0 and "010" for 8. Each would loosen a filter, so
@@ -164,10 +176,9 @@ void add_tor_options(CLI::App& fetch, ListOptions& list) {
       ->check(CLI::IsMember({"entry", "middle", "exit"}))
       ->option_text("NAME=exit")
       ->group(kGroup);
-  CLI::Option* consensus =
-      fetch.add_option("--consensus", list.consensus, "Only routers of this Tor consensus that suit the hop")
-          ->type_name("FILE")
-          ->group(kGroup);
+  fetch.add_option("--consensus", list.consensus, "Only routers of this Tor consensus that suit the hop")
+      ->type_name("FILE")
+      ->group(kGroup);
   const auto setting = [&list](const char* name) {
     return [&list, name](const std::string& text) { list.filter_settings.emplace_back(name, text); };
   };
@@ -175,13 +186,11 @@ void add_tor_options(CLI::App& fetch, ListOptions& list) {
       .add_option_function<std::string>("--flags", setting("flags"),
                                         "Only routers with all of these, such as Fast,Stable")
       ->type_name("FLAG,...")
-      ->needs(consensus)
       ->group(kGroup);
   fetch
       .add_option_function<std::string>("--least-bandwidth", setting("least_bandwidth"),
                                         "Only routers of this weight, about kB/s, or more")
       ->type_name("N")
-      ->needs(consensus)
       ->group(kGroup);
 }
 
@@ -191,10 +200,11 @@ void add_output_options(CLI::App& fetch, FetchOptions& options) {
       ->check(CLI::IsMember({"csv", "json", "geojson", "ids", "torrc"}))
       ->option_text("NAME=" + options.list.format)
       ->group(kGroup);
-  CLI::Option* out = fetch.add_option("--out", options.out, "Replace this file. After a failure it allows no relay")
-                         ->type_name("FILE")
-                         ->group(kGroup);
-  fetch.add_flag("--follow", options.follow, "Keep running, and keep that file fresh")->needs(out)->group(kGroup);
+  CLI::Option* out =
+      fetch.add_option("--out", options.list.out, "Replace this file. After a failure it allows no relay")
+          ->type_name("FILE")
+          ->group(kGroup);
+  fetch.add_flag("--follow", options.list.follows, "Keep running, and keep that file fresh")->needs(out)->group(kGroup);
   fetch.add_option("--hook", options.hook, "A shell command to run after each change of that file")
       ->type_name("COMMAND")
       ->needs(out)
@@ -221,11 +231,18 @@ void add_fetch_command(CLI::App& program) {
   fetch.add_flag("--diagnostics", session.diagnostics, "Download the full verdict too, with scores and positions");
   add_filter_options(fetch, options->list);
   add_tor_options(fetch, options->list);
+  fetch.add_option("--control", options->control, "Tor's control port or socket, by which --follow gives it the list")
+      ->check([](const std::string& where) {
+        return where.find_first_of(":/") == where.npos ? "it takes HOST:PORT or a path" : "";
+      })
+      ->option_text("ADDRESS=" + options->control)
+      ->group("Tor");
   fetch
       .add_flag("--separate-proxy", options->has_separate_proxy,
                 "The proxy does not lead to the Tor that reads the torrc")
       ->group("Tor");
   add_output_options(fetch, *options);
+  fetch.get_option("--control")->needs("--follow");
   for (CLI::Option* option : fetch.get_options([](CLI::Option* each) { return each->get_type_name() == "FILE"; })) {
     option->check([](const std::string& path) {
       return path.contains("://") && !path.starts_with("--") ? "it takes a file, and not a URL" : "";

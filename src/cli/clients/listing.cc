@@ -1,17 +1,15 @@
 #include "cli/clients/listing.h"
 
-#include <cstring>
 #include <deque>
-#include <fstream>
 #include <ranges>
 
 #include "api/verdict_text.h"
 #include "cli/clients/commands.h"
-#include "cli/clients/tor_gate.h"
 #include "files/csv_writer.h"
 #include "files/tor_signatures.h"
 #include "files/utc_time.h"
 #include "geo/zone_map.h"
+#include "roster/entry.h"
 
 namespace driftway {
 namespace {
@@ -20,7 +18,9 @@ using Routers = std::vector<const TorRouter*>;
 
 constexpr std::size_t kMostCountriesTold = 12;
 constexpr std::string_view kTorrcMark = "# Written by driftway-audit fetch.";
-constexpr std::string_view kSecretMark = "# The vanguards are drawn with this secret: ";
+constexpr std::size_t kFingerprintBytes = 20;
+// A guard may have an IPv6 address that was not timed, which Tor would dial if it preferred that family.
+constexpr std::string_view kOnlyIpv4 = "ClientUseIPv4 1\nClientUseIPv6 0\nClientPreferIPv6ORPort 0\n";
 
 std::string evidence_text(const client::Assurance& assurance) {
   std::string others = "No other country remains possible";
@@ -59,25 +59,35 @@ void tell_countries(const Verdict& whole, const client::Choice& choice, const Ve
   if (!unclaimed.empty()) tell("no relay claims {}", fmt::join(unclaimed, ", "));
 }
 
+// The columns that follow the verdict's own, for one row.
+std::vector<std::pair<std::string, std::string>> more_cells(const TorRouter* router, std::string_view expiry) {
+  std::vector<std::pair<std::string, std::string>> cells;
+  if (router != nullptr) {
+    cells = {{"fingerprint", router->fingerprint},
+             {"nickname", router->nickname},
+             {"flags", fmt::to_string(fmt::join(router->flags, " "))},
+             {"bandwidth", std::to_string(router->bandwidth)}};
+  }
+  if (!expiry.empty()) cells.emplace_back("valid_until", expiry);
+  return cells;
+}
+
 // An id has no line break, so each row is one line.
-std::string csv_with_routers(std::string_view csv, const Routers& routers) {
+std::string csv_with(std::string_view csv, const Routers& routers, std::string_view expiry) {
   std::string joined;
-  for (std::size_t row = 0; row <= routers.size(); ++row) {
+  for (std::size_t line = 0; !csv.empty(); ++line) {
+    const auto cells = more_cells(routers.empty() ? nullptr : routers[std::max(line, 1UZ) - 1], expiry);
     CsvWriter more;
-    if (row == 0) {
-      more.row({"fingerprint", "nickname", "flags", "bandwidth"});
-    } else {
-      const TorRouter& router = *routers[row - 1];
-      more.row({router.fingerprint, router.nickname, fmt::to_string(fmt::join(router.flags, " ")),
-                std::to_string(router.bandwidth)});
-    }
+    line == 0 ? more.row(std::views::keys(cells)) : more.row(std::views::values(cells));
     joined += fmt::format("{},{}", csv.substr(0, csv.find('\n')), more.take());
     csv.remove_prefix(csv.find('\n') + 1);
   }
   return joined;
 }
 
-std::string json_with_routers(std::string_view text, const Routers& routers) {
+std::string json_with(std::string text, const Routers& routers, std::string_view expiry) {
+  if (!expiry.empty()) text.insert(1, fmt::format(R"("valid_until":"{}",)", expiry));
+  if (routers.empty()) return text;
   Json document = Json::parse(text);
   for (std::size_t row = 0; row < routers.size(); ++row) {
     const TorRouter& router = *routers[row];
@@ -90,38 +100,27 @@ std::string json_with_routers(std::string_view text, const Routers& routers) {
   return json_text(document) + "\n";
 }
 
-std::string listed_as(const ListOptions& options, const Verdict& chosen, const Routers& routers,
-                      std::string_view comment) {
-  if (options.format == "torrc") {
-    std::string text = fmt::format("{} {}\n", kTorrcMark, comment);
-    const client::VanguardDraw draw{options.vanguard_secret, chosen.closed_at};
-    for (const client::Hop hop : options.torrc_hops) {
-      if (hop == client::Hop::kMiddle) text += fmt::format("{}{}\n", kSecretMark, to_hex(draw.secret));
-      text += client::torrc_for(hop, chosen.relays, routers, draw);
-    }
-    return text;
-  }
+// In any format but the torrc. Among ids the expiry looks like one more, but is too long to be any relay's.
+std::string listed_as(const ListOptions& options, const Verdict& chosen, const Routers& routers, WallTime valid_until) {
+  const std::string expiry = options.out.empty() ? "" : utc_text(valid_until);
   if (options.format == "ids") {
-    return fmt::format("{}\n", fmt::join(std::views::transform(chosen.relays, &Audited::id), "\n"));
+    std::string ids = fmt::format("{}\n", fmt::join(std::views::transform(chosen.relays, &Audited::id), "\n"));
+    if (expiry.empty() || valid_until == WallTime{}) return ids;
+    return fmt::format("{}{:#>{}}\n", ids, "valid_until=" + expiry, kLongestId + 1);
   }
   std::string text = verdict_as(options.format, chosen);
-  if (routers.empty()) return text;
-  return options.format == "csv" ? csv_with_routers(text, routers) : json_with_routers(text, routers);
+  if (routers.empty() && expiry.empty()) return text;
+  return options.format == "csv" ? csv_with(text, routers, expiry) : json_with(std::move(text), routers, expiry);
+}
+
+std::string closing_torrc(const ListOptions& options, std::string_view comment) {
+  return fmt::format("{} {}\n{}{}{}", kTorrcMark, comment,
+                     options.out.empty() ? "" : "# Only a follower opens this hop, through Tor's control port.\n",
+                     options.is_behind_tor ? fmt::format("{} 1\n", kHoldsStreams) : "",
+                     client::torrc_of(options.closing_settings()));
 }
 
 }  // namespace
-
-void ListOptions::keep_vanguards_of(const std::filesystem::path& torrc) {
-  if (std::error_code absent; !std::filesystem::is_regular_file(torrc, absent)) return;
-  std::ifstream file(torrc);
-  for (std::string line; std::getline(file, line);) {
-    constexpr int kDigits = 2 * sizeof(Digest);
-    const std::string secret = line.starts_with(kSecretMark) ? line.substr(kSecretMark.size(), kDigits) : "";
-    if (std::ranges::count_if(secret, [](unsigned char each) { return std::isxdigit(each) != 0; }) == kDigits) {
-      vanguard_secret = from_hex<Digest>(secret);
-    }
-  }
-}
 
 std::filesystem::path ListOptions::certificates() const {
   return consensus.empty() ? consensus : tor_certificates_of(consensus);
@@ -131,29 +130,53 @@ client::Selection ListOptions::selection() const {
   client::Settings settings = filter_settings;
   if (!groups.empty()) settings.emplace_back("groups", groups);
   if (!consensus.empty()) settings.emplace_back("consensus", consensus);
-  if (!consensus.empty() && !hop.empty()) settings.emplace_back("hop", hop);
-  return {settings, client::Spelling::kOption};
+  const bool is_for_a_running_tor = is_torrc() && !out.empty();
+  if (!hop.empty() && (!consensus.empty() || is_for_a_running_tor)) settings.emplace_back("hop", hop);
+  return {settings, client::Spelling::kOption, is_for_a_running_tor};
 }
 
-RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now) const {
+RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now,
+                            const TorView* tor) const {
   const Verdict& whole = snapshot.verdict;
-  const auto [choice, joined, routers] = client::Selected(whole, parsed, now);
+  auto [choice, joined, routers] = client::Selected(whole, parsed, now);
   if (joined && !joined->skipped.empty()) {
     tell("skipped {} of its routers; first {}", joined->skipped.size(), joined->skipped[0]);
   }
+  RelayList list{.epoch = whole.epoch, .valid_until = snapshot.statement.valid_until};
+  if (joined) list.valid_until = std::min(list.valid_until, client::usable_until(*joined));
+  if (is_torrc()) {
+    choice.keep_if("format", " torrc, as Tor would use an IPv4 address that was not timed",
+                   [&](std::size_t row) { return whole.relays[row].addresses.ipv4.has_value(); });
+  }
+  if (tor != nullptr) {
+    client::TorFilter filter = parsed.tor;
+    filter.is_dialled_over_ipv6 = tor->dials_ipv6 && filter.hop == client::Hop::kEntry;
+    routers = client::join_consensus(choice, whole, tor->consensus, filter, now);
+    list.valid_until = std::min(list.valid_until, client::usable_until(tor->consensus));
+  }
   const Verdict chosen = choice.chosen();
-  const std::string valid_until = utc_text(snapshot.statement.valid_until);
   tell("epoch {}, closed {}, valid until {}: {} of {} enrolled relays match; the directory has {}", whole.epoch.value,
-       utc_text(whole.closed_at), valid_until, chosen.relays.size(), whole.enrolled, whole.directory_size);
+       utc_text(whole.closed_at), utc_text(snapshot.statement.valid_until), chosen.relays.size(), whole.enrolled,
+       whole.directory_size);
   tell_countries(whole, choice, chosen, parsed.filter);
   choice.require_enough();
   if (const std::string removed = choice.account(); !removed.empty()) tell("the filters {}", removed);
-  const std::string comment = fmt::format("Epoch {}, valid until {}.", whole.epoch.value, valid_until);
-  return {.text = listed_as(*this, chosen, routers, comment),
-          .relays = chosen.relays.size(),
-          .epoch = whole.epoch,
-          .valid_until =
-              std::min(snapshot.statement.valid_until, joined ? client::usable_until(*joined) : WallTime::max())};
+  list.relays = chosen.relays.size();
+  if (!is_torrc()) {
+    list.text = listed_as(*this, chosen, routers, list.valid_until);
+    return list;
+  }
+
+  const std::string comment = fmt::format("Epoch {}, valid until {}.", whole.epoch.value, utc_text(list.valid_until));
+  list.settings = client::tor_settings(torrc_hop(), chosen.relays, routers, {vanguard_secret, chosen.closed_at});
+  if (out.empty()) {
+    list.text = fmt::format("{} {}\n{}{}", kTorrcMark, comment, torrc_hop() == client::Hop::kEntry ? kOnlyIpv4 : "",
+                            client::torrc_of(list.settings));
+  } else {
+    list.text = closing_torrc(*this, follows ? comment : "By itself, this allows none.");
+  }
+  for (const TorRouter* router : tor != nullptr ? routers : Routers{}) list.routers.insert(router->fingerprint);
+  return list;
 }
 
 RelayList ListOptions::refusal(std::string cause) const {
@@ -163,33 +186,22 @@ RelayList ListOptions::refusal(std::string cause) const {
   for (const Audited& relay : nobody.relays) {
     if (!consensus.empty()) routers.push_back(&absent.emplace_back("nobody", relay.id));
   }
-  return {.text = listed_as(*this, nobody, routers, "It could choose no relay, so this allows none.") +
-                  (has_gate ? TorGate::shutting_lines() : ""),
+  return {.text = is_torrc() ? closing_torrc(*this, "It could choose no relay, so this allows none.")
+                             : listed_as(*this, nobody, routers, WallTime{}),
           .refusal = std::move(cause)};
 }
 
-RelayList refusal_behind_open_gate(std::string cause) {
-  return {.text = fmt::format("{} It could choose no relay, so Tor serves only fetch itself.\n{}", kTorrcMark,
-                              TorGate::opening_lines()),
-          .refusal = std::move(cause)};
+client::TorSettings ListOptions::closing_settings() const {
+  client::TorSettings settings = client::tor_settings(torrc_hop(), {});
+  if (!out.empty()) settings.back().second += "," + mark();
+  return settings;
 }
 
-std::optional<std::string> format_of_list(std::string_view text) {
-  const std::string_view first_line = text.substr(0, text.find('\n'));
-  if (first_line.starts_with(kTorrcMark)) return "torrc";
-  if (first_line.starts_with("id,address,claimed_country,")) return "csv";
-  if (first_line.contains(R"("directory_size":)")) return first_line.contains(R"("features":)") ? "geojson" : "json";
-  const bool is_words =
-      std::ranges::none_of(text, [](char each) { return each == '\0' || std::strchr(" \t,;#=", each) != nullptr; });
-  return is_words ? std::optional("ids") : std::nullopt;
-}
-
-std::set<client::Hop> hops_of_torrc(std::string_view text) {
-  std::set<client::Hop> hops;
-  if (text.contains("\n/EntryNodes")) hops.insert(client::Hop::kEntry);
-  if (text.contains("\n/MiddleNodes")) hops.insert(client::Hop::kMiddle);
-  if (text.contains("\n/ExitNodes")) hops.insert(client::Hop::kExit);
-  return hops;
+std::string ListOptions::mark() const {
+  const std::string named =
+      fmt::format("{} {}", is_behind_tor, std::filesystem::absolute(out).lexically_normal().string());
+  const Digest digest = hash_bytes("torrc mark", bytes_of(named));
+  return "$" + to_hex(std::span(digest.bytes).first<kFingerprintBytes>());
 }
 
 }  // namespace driftway

@@ -8,12 +8,21 @@
 
 namespace driftway {
 
+inline constexpr const char* kHoldsStreams = "__LeaveStreamsUnattached";  // Tor's option.
+
+struct TorView {  // What a running Tor goes by.
+  TorConsensus consensus;
+  bool dials_ipv6 = false;
+};
+
 struct RelayList {
   std::string text;
   std::size_t relays = 0;
   std::optional<Epoch> epoch;              // Empty for a refusal.
   std::string refusal;                     // Its cause.
   WallTime valid_until = WallTime::max();  // By its verdict and its consensus.
+  std::set<std::string> routers;           // Their fingerprints. This and the next are only for a running Tor.
+  client::TorSettings settings;
 };
 
 struct ListOptions {
@@ -22,27 +31,28 @@ struct ListOptions {
   std::filesystem::path consensus;
   std::string hop;  // Empty: any.
   std::string format = "csv";
-  std::set<client::Hop> torrc_hops;  // One, unless a malformed command line leaves it in doubt.
-  bool has_gate = false;             // See TorGate.
+  std::filesystem::path out;  // Empty: standard output.
+  bool follows = false;
+  bool is_behind_tor = false;  // The one that reads the torrc. See OwnedTor.
   Digest vanguard_secret = system_entropy();
-
-  void keep_vanguards_of(const std::filesystem::path& torrc);  // If an earlier run wrote it, with its secret.
 
   std::filesystem::path certificates() const;  // For the consensus. Empty without one.
 
   client::Selection selection() const;  // Reads the groups. Throws Error, naming the option.
 
   // Reads the consensus afresh, and tells what the filters removed and what the rest stand on. Throws Error, and so
-  // also if there are too few relays.
-  RelayList list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now) const;
+  // also if there are too few relays. For a file, the text states its expiry, or is a torrc that closes the hop.
+  RelayList list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now,
+                 const TorView* tor = nullptr) const;
   RelayList refusal(std::string cause) const;  // It lists only relays that do not exist.
 
-  bool is_bare() const { return format == "ids" || format == "torrc"; }  // So its reader may take no text for no limit.
+  bool is_torrc() const { return format == "torrc"; }
+  bool is_bare() const { return format == "ids" || is_torrc(); }  // So its reader may take no text for no limit.
+
+  client::Hop torrc_hop() const { return client::hop_named(hop).value(); }
+  client::TorSettings closing_settings() const;
+  std::string mark()
+      const;  // One more relay that does not exist, by which a follower knows the Tor that reads its file.
 };
-
-RelayList refusal_behind_open_gate(std::string cause);
-
-std::optional<std::string> format_of_list(std::string_view text);  // If `fetch` may have written it.
-std::set<client::Hop> hops_of_torrc(std::string_view text);
 
 }  // namespace driftway

@@ -1,0 +1,257 @@
+#include "cli/clients/owned_tor.h"
+
+#include <sys/wait.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "cli/common/telling.h"
+
+namespace driftway {
+namespace {
+
+using client::Hop;
+
+constexpr Seconds kBetweenTriesToConnect{1};
+constexpr Seconds kBetweenFirstCircuits{3};
+constexpr Seconds kGraceAfterExpiry{5};
+constexpr Seconds kLongestTimer{600};  // It stands still while the machine sleeps, or waking up would kill.
+constexpr Milliseconds kBetweenLooksAtChild{100};
+constexpr int kStatusAfterSignal = 128;  // Plus the signal, as in a shell.
+
+std::vector<std::string> parts_of(std::string_view text, std::string_view separators) {
+  std::vector<std::string> parts;
+  boost::split(parts, text, boost::is_any_of(separators));
+  std::erase(parts, "");
+  return parts;
+}
+
+// The fingerprint at the hop, of a line of `circuit-status`: ID STATUS $FINGERPRINT~NICKNAME,... FLAGS
+// A circuit of one hop only fetches Tor's directory, and an internal one has no exit.
+std::optional<std::string> router_at(Hop hop, const std::string& circuit) {
+  const std::vector<std::string> words = parts_of(circuit, " ");
+  if (words.size() < 3 || !words[2].starts_with('$') || circuit.contains("ONEHOP_TUNNEL")) return std::nullopt;
+  const std::vector<std::string> path = parts_of(words[2], ",");
+  if (hop == Hop::kEntry) return tor_fingerprint(path.front());
+  if (hop == Hop::kMiddle) return path.size() > 1 ? tor_fingerprint(path[1]) : std::nullopt;
+  return words[1] == "BUILT" && !circuit.contains("IS_INTERNAL") ? tor_fingerprint(path.back()) : std::nullopt;
+}
+
+}  // namespace
+
+OwnedTor::OwnedTor(const ListOptions& options, std::string address, std::string own_user)
+    : options_(options), hop_(options.torrc_hop()), address_(std::move(address)), own_user_(std::move(own_user)) {
+  sigevent killing{};
+  killing.sigev_notify = SIGEV_SIGNAL;
+  killing.sigev_signo = SIGKILL;
+  if (timer_create(CLOCK_MONOTONIC, &killing, &timer_) != 0) {
+    throw Error("cannot set a timer for the list's expiry: {}", std::generic_category().message(errno));
+  }
+  tend({});
+}
+
+OwnedTor::~OwnedTor() {
+  let_go();
+  timer_delete(timer_);
+}
+
+template <typename Work>
+void OwnedTor::guarded(Work work) {
+  try {
+    work();
+  } catch (const std::runtime_error& failure) {
+    if (std::exchange(last_failure_, failure.what()) != failure.what()) {
+      tell("the Tor at --control {} gets no list: {}", address_, failure.what());
+    }
+    let_go();
+    next_try_ = SystemClock().now().steady + kBetweenTriesToConnect;
+  }
+  set_timer();
+}
+
+void OwnedTor::tend(Milliseconds patience) {
+  if (!tor_) std::this_thread::sleep_for(patience);
+  guarded([&] {
+    if (!tor_ && SystemClock().now().steady >= next_try_) take_over();
+    if (!tor_) return;
+    const std::string event = tor_->next_event(patience).value_or("");
+    if (event == "NEWCONSENSUS") look();
+    if (event == "CONF_CHANGED") {  // As at a reload, which has closed the hop.
+      if (!view_ || view_->dials_ipv6 != dials_ipv6()) look();
+      enforce();
+    }
+    if (event.starts_with("NOTICE Renaming old configuration file")) undo_saving();
+    if (event.starts_with("STREAM ")) on_stream(event);
+    start_first_circuit();
+  });
+}
+
+void OwnedTor::lend(const RelayList& list) {
+  list_ = list;
+  guarded([&] {
+    if (tor_) enforce();
+  });
+}
+
+bool OwnedTor::has_list() const { return !list_.routers.empty() && SystemClock().now().wall <= list_.valid_until; }
+
+void OwnedTor::take_over() {
+  tor_.emplace(address_);
+  closed_ = options_.closing_settings();
+  const auto [option, nobody] = closed_.back();
+  const std::string present = tor_->option(option);
+  if (!present.contains(options_.mark())) {
+    throw Error("it has not read {}. End its torrc with that %include, and reload it", options_.out.string());
+  }
+  tor_->order("TAKEOWNERSHIP");
+  is_owned_ = true;
+  if (!present.contains(nobody)) undo_saving();
+  if (present != nobody) {
+    tell("Tor's torrc has {} after the %include. Remove it, or Tor uses those relays while no follower runs", option);
+  }
+  tor_->order(fmt::format("SETEVENTS CONF_CHANGED NEWCONSENSUS NOTICE{}", own_user_.empty() ? "" : " STREAM"));
+  last_failure_.clear();
+  tell("the Tor at {} now gets the list, and will exit if this process is killed", address_);
+  look();
+  enforce();
+}
+
+// SAVECONF replaces the torrc by what Tor has in its memory, and tells of it only if Tor did not write the old one. So
+// no list may follow until the old one is back, and the hop is closed without the mark.
+void OwnedTor::undo_saving() {
+  closed_ = client::tor_settings(hop_, {});
+  set(closed_);
+  tor_->attempt("SAVECONF");
+  throw Error("SAVECONF would keep the list for good, so the hop is closed. Put the old torrc back, and reload Tor");
+}
+
+void OwnedTor::let_go() {
+  list_ = {};
+  try {
+    if (std::exchange(is_owned_, false)) {
+      set(closed_);
+      close_unlisted_circuits();
+      tor_->order("DROPOWNERSHIP");
+    }
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): Tor is gone, or exits at the next line.
+  }
+  tor_.reset();
+  if (view_) ++changes_;
+  view_.reset();
+}
+
+bool OwnedTor::dials_ipv6() {
+  return tor_->option("ClientUseIPv4") == "0" || tor_->option("ClientPreferIPv6ORPort") == "1" ||
+         tor_->option("ClientPreferIPv6DirPort") == "1";
+}
+
+void OwnedTor::look() {
+  const bool is_full = tor_->option("UseMicrodescriptors") == "0";
+  const auto text = tor_->info(fmt::format("dir/status-vote/current/consensus{}", is_full ? "" : "-microdesc"));
+  view_.reset();
+  if (text)
+    view_.emplace(parse_unchecked_tor_consensus(*text, "Tor's consensus"), dials_ipv6());  // Tor has checked it.
+  ++changes_;
+}
+
+void OwnedTor::enforce() {
+  if (!has_list()) list_ = {};
+  const bool is_open = !list_.routers.empty();
+  const bool is_behind = !own_user_.empty();
+  client::TorSettings settings = is_open ? list_.settings : closed_;
+  if (is_open || is_behind)
+    settings.back().second = (is_open ? settings.back().second : "0.0.0.0/0") + "," + options_.mark();
+  const bool is_new = tor_->option(settings.back().first) != settings.back().second;
+  if (is_behind) settings.emplace_back(kHoldsStreams, "1");
+  if (hop_ == Hop::kEntry && view_ && !view_->dials_ipv6) settings.emplace_back("ClientUseIPv6", "0");
+  // A conflux set that is half built when the list changes goes on to its old exit. But a relay needs conflux for
+  // others, and only builds sets of its own as spare circuits. A spare's last hop, which may be any router, can also
+  // become the third of four.
+  predicts_circuits_ = hop_ == Hop::kEntry || (hop_ == Hop::kExit && !tor_->info("fingerprint"));
+  if (!predicts_circuits_) settings.emplace_back("__DisablePredictedCircuits", "1");
+  if (predicts_circuits_ && hop_ == Hop::kExit) settings.emplace_back("ConfluxEnabled", "0");
+
+  if (is_open) set_timer();
+  if (is_behind && !is_open) order_strangers("CLOSESTREAM {} 1");  // Some have passed, and would now take any exit.
+  set(settings);
+  close_unlisted_circuits();
+  if (is_new && (is_open || is_behind) && tor_->info("status/enough-dir-info") == "0") make_tor_look_again();
+  if (is_behind && is_open) order_strangers("ATTACHSTREAM {} 0");
+}
+
+// Tor remembers that it could build no path while the hop was closed, until its next consensus or reload. So it gets a
+// reload that reads no file.
+void OwnedTor::make_tor_look_again() {
+  constexpr const char* kReadsFiles = "__ReloadTorrcOnSIGHUP";
+  const bool reads_files = tor_->option(kReadsFiles) == "1";
+  if (reads_files) set({{kReadsFiles, "0"}});
+  tor_->order("SIGNAL RELOAD");
+  if (reads_files) set({{kReadsFiles, "1"}});
+}
+
+void OwnedTor::set(const client::TorSettings& settings) {
+  std::string command = "SETCONF";
+  for (const auto& [option, value] : settings) command += fmt::format(" {}=\"{}\"", option, value);
+  tor_->order(command);
+}
+
+// Tor puts no new stream on them, but those that are open would go on.
+void OwnedTor::close_unlisted_circuits() {
+  for (const std::string& circuit : parts_of(tor_->info("circuit-status").value_or(""), "\n")) {
+    const std::optional<std::string> router = router_at(hop_, circuit);
+    if (!router || list_.routers.contains(*router) || is_own(circuit)) continue;
+    tor_->attempt("CLOSECIRCUIT " + circuit.substr(0, circuit.find(' ')));
+  }
+}
+
+// For each stream of another program's that has no circuit yet. A line is: ID STATUS CIRCUIT TARGET
+void OwnedTor::order_strangers(fmt::format_string<const std::string&> command) {
+  for (const std::string& stream : parts_of(tor_->info("stream-status").value_or(""), "\n")) {
+    const std::vector<std::string> words = parts_of(stream, " ");
+    if (words.size() < 3 || words[2] != "0" || own_streams_.contains(words[0])) continue;
+    tor_->attempt(fmt::format(command, words[0]));
+  }
+}
+
+// STREAM ID STATUS ...
+void OwnedTor::on_stream(const std::string& event) {
+  const std::vector<std::string> words = parts_of(event, " ");
+  if (words.size() < 3) return;
+  if (words[2] == "CLOSED") own_streams_.erase(words[1]);
+  if (words[2] != "CONTROLLER_WAIT") return;
+  if (is_own(event)) own_streams_.insert(words[1]);
+  if (is_own(event) || has_list()) tor_->attempt(fmt::format("ATTACHSTREAM {} 0", words[1]));
+}
+
+// Without spare circuits Tor builds none by itself, but it ends its start and opens its onion services only after one.
+void OwnedTor::start_first_circuit() {
+  const SteadyTime now = SystemClock().now().steady;
+  if (predicts_circuits_ || !has_list() || now < next_try_) return;
+  next_try_ = now + kBetweenFirstCircuits;
+  if (tor_->info("status/circuit-established") == "0" && tor_->info("status/enough-dir-info") == "1") {
+    tor_->attempt("EXTENDCIRCUIT 0");
+  }
+}
+
+void OwnedTor::set_timer() {
+  itimerspec timer{};
+  if (tor_ && !list_.routers.empty()) {
+    const auto left = std::chrono::ceil<Seconds>(list_.valid_until - SystemClock().now().wall);
+    timer.it_value.tv_sec = (std::clamp(left, Seconds{}, kLongestTimer) + kGraceAfterExpiry).count();
+  }
+  timer_settime(timer_, 0, &timer, nullptr);
+}
+
+void become_killable(const EndingSignals& ending) {
+  if (getpid() != 1) return;
+  std::signal(SIGCHLD, SIG_DFL);
+  const pid_t child = fork();
+  if (child < 0) throw Error("cannot start the follower: {}", std::generic_category().message(errno));
+  if (child == 0) return;
+  int status = 0;
+  while (waitpid(-1, &status, WNOHANG) != child) {
+    if (const int signal = ending.await(kBetweenLooksAtChild); signal != 0) kill(child, signal);
+  }
+  std::_Exit(WIFEXITED(status) ? WEXITSTATUS(status) : kStatusAfterSignal + WTERMSIG(status));
+}
+
+}  // namespace driftway
