@@ -64,7 +64,7 @@ lint:
 	$(MAKE) configured BUILD=$(BUILD)-lint CMAKE_FLAGS=-DCMAKE_UNITY_BUILD=OFF
 	@$(install_packages) packaging/debian-packages-lint.txt
 	$(sources) '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
-	$(sources) '*.sh' .ci tools ':!*.py' spec/check | xargs -0 shellcheck
+	$(sources) '*.sh' .ci tools ':!*.py' ':!*.txt' spec/check | xargs -0 shellcheck
 	$(install_web_tools)
 	npm --prefix web run --silent lint
 	ruff check --quiet
