@@ -655,7 +655,8 @@ components:
               since: *maybeInteger
               margin: *maybeInteger
               withheld: {type: string, description: "The address, if any, that is not verified although the other is."}
-            minProperties: 13
+              offered: &offered {type: [boolean, "null"], description: "Whether `fetch --country` lists it for the country that it claims. Null with no finding."}
+            minProperties: 14
     Epoch:
       type: object
       additionalProperties: false
@@ -690,7 +691,7 @@ components:
         score: &share {type: number, minimum: 0, maximum: 1}
         lat: &maybeNumber {type: [number, "null"]}
         lon: *maybeNumber
-        radius_km: *maybeInteger
+        radius_km: {type: [integer, "null"], description: "Null, as are lat and lon, if it would be over 3,000."}
         countries: {type: array, items: *country}
         since: *maybeInteger
         margin: *whole
@@ -706,7 +707,7 @@ components:
         complete: {type: boolean}
         closed_at_ms: {type: integer}
         enrolled: *whole
-        directory_size: *whole
+        directory_size: {type: integer, minimum: 0, description: "The relays of the whole network, also those that take no part."}
     Verdict:
       allOf: [{$ref: "#/components/schemas/Heading"}]
       required: [relays]
@@ -730,11 +731,11 @@ components:
         relays:
           type: array
           items:
-            description: id, address, claimed_country, claimed_lat, claimed_lon, status, reason, score and basis.
+            description: id, address, claimed_country, claimed_lat, claimed_lon, status, reason, score, basis and offered, which is as in an explanation.
             type: array
             prefixItems:
-              [{type: string}, {type: string}, *country, {type: number}, {type: number}, *status, {type: string}, *share, *basis]
-            minItems: 9
+              [{type: string}, {type: string}, *country, {type: number}, {type: number}, *status, {type: string}, *share, *basis, *offered]
+            minItems: 10
     Progress:
       type: object
       additionalProperties: false
@@ -778,6 +779,7 @@ components:
               description: What came just before. With `not-kept` the node lacks that verdict, so the spell may be longer.
               enum: [other-status, not-enrolled, no-verdict, not-kept]
           minProperties: 2
+        offered: *offered
         has_proof: {type: boolean, description: Some witness stands behind the finding's within_km and margin.}
         reported: {type: boolean, description: The epoch's block holds a report of its own.}
         witnesses: {type: array, items: {$ref: "#/components/schemas/Witness"}, description: The nearest first.}

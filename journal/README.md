@@ -66,6 +66,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [crowds](crowds.md): What twenty million clients wasted, at the peak and in a stall.
 - [monthly-cap](monthly-cap.md): A month's bytes come at an even rate.
 - [mirrors](mirrors.md): How clients find mirrors, and share them.
+- [egress](egress.md): One place chooses the proxy for every request.
 - [way-in](way-in.md): How a new or returning client gets a committee that it can trust.
 - [which-country](which-country.md): A country offers its relays with the strongest evidence.
 - [client-choice](client-choice.md): An empty choice fails, and a torrc is never empty.

@@ -62,3 +62,20 @@ widest radius, because a contested liar's accomplices had kept its true country 
 
 Where the true country was not named the list was empty, which rules nothing out, in all but about 0.01% of relays.
 Such a relay now [lists every country](honest-losses.md#countries-of-a-contested-relay).
+
+## When a position is shown
+
+`verdict.csv` [put São Paulo in Virginia](bugs/a-vast-circle-is-shown-as-a-place.md). The estimate is sealed, so the mend is in what is shown. These are the relays of the last epoch of seven
+worlds of `driftway-lab case`: `calm`, `spread` and `empty` with 1,000 relays and seeds 1 and 2, and `calm` with 114 and seed 3.
+
+| Radius, km | Honest relays | Median error, km | Over 1,000 km off | Colluders | Over 1,000 km off |
+|---|---:|---:|---:|---:|---:|
+| Up to 1,500 | 5,024 | Under 50 | 0% | 5 | 0% |
+| To 2,000 | 54 | 42 | 4% | 26 | 50% |
+| To 3,000 | 98 | 373 | 8% | 149 | 31% |
+| To 5,000 | 80 | 1,031 | 50% | 94 | 26% |
+| To 10,000 | 41 | 2,220 | 95% | 131 | 49% |
+| More | 130 | 8,170 | 98% | 174 | 66% |
+
+`explain` and the page had stopped at 10,000 km, a hemisphere. That still showed 121 honest relays of which two thirds were over 1,000 km off. The bound is now 3,000 km.
+Its price is the position of 225 more colluders, of which three fifths were within 1,000 km. Their `countries` are still shown.

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "audit/shown_estimate.h"
 #include "files/csv_writer.h"
 #include "frozen/format1/structures.h"
 #include "http/json.h"
@@ -11,7 +12,7 @@ namespace {
 
 Json row_of(const Audited& relay, const Finding& finding) {
   require(finding.status < kStatuses.size() && finding.reason < kReasons.size(), "a finding is of no known kind");
-  const std::optional<Estimate>& estimate = finding.estimate;
+  const auto estimate = shown_estimate(finding);
   Json countries = Json::array();
   for (const Country& country : finding.countries) countries.push_back(country.text());
   return {{"id", relay.id},

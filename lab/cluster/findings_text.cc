@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "audit/shown_estimate.h"
 #include "explain/account.h"
 #include "geo/zone_map.h"
 #include "lab/world/accuracy.h"
@@ -17,7 +18,7 @@ std::string_view country_at(Position position) { return country_name(nearest_tow
 
 std::string relay_line(const Audited& relay, const Finding& finding, const Actor& actor) {
   std::string probably = "the times do not place it";
-  if (const std::optional<Estimate>& estimate = finding.estimate) {
+  if (const std::optional<Estimate> estimate = shown_estimate(finding)) {
     probably = fmt::format("the times say {} (within {} km)", country_at(estimate->position), estimate->radius_km);
   }
   const std::string off = actor.lie_km() > kFalseClaimKm ? fmt::format(", {:.0f} km off", actor.lie_km()) : "";

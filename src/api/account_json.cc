@@ -98,8 +98,7 @@ Json evidence_json(const Account& account, const LatencyModel& model) {
   return {{"spell", spell_of(account)},          {"has_proof", has_proof(account)},
           {"reported", account.reported},        {"witnesses", json_of(account.testimonies)},
           {"rivals", json_of(account.rivals)},   {"group", group_of(account)},
-          {"objectors", account.objectors},
-
+          {"objectors", account.objectors},      {"offered", account.offer ? Json(account.offer->is_made) : Json()},
           {"history", json_of(account.history)}, {"model", json_of(model.knots)}};
 }
 

@@ -46,7 +46,10 @@ HttpResponse progress(const Call& call) {
 
 HttpResponse overview(const Call& call) {
   return call.sealed_resource("overview", [&](Epoch epoch) {
-    return response_of(kJsonType, verdict_as_overview(decode<Verdict>(call.stored(Table::kVerdict, epoch, "verdict"))));
+    const auto verdict = decode<Verdict>(call.stored(Table::kVerdict, epoch, "verdict"));
+    std::optional<Offers> offers;
+    if (const auto state = call.sources.archive.load<State>(Table::kState, epoch)) offers.emplace(verdict, *state);
+    return response_of(kJsonType, verdict_as_overview(verdict, offers));
   });
 }
 

@@ -11,6 +11,7 @@
 #include "geo/zone_map.h"
 #include "http/client/url_text.h"
 #include "log/judging.h"
+#include "log/table.h"
 #include "preview/preview_words.h"
 
 #include "base/number_text.h"
@@ -128,8 +129,10 @@ std::shared_ptr<const Survey> survey_of(const EpochAtHand& at_hand) {
   const Rules& rules = *context->rules;
   const std::vector<Auditee> subjects = context->subjects();
   const Draw draw = std::move(context->draw);
+  // Clients choose by the table.
+  const Verdict verdict =
+      table_of(at_hand.read<Verdict>(Table::kVerdict, "verdict"), context->state.roster, context->state.rules);
   context.reset();
-  const auto verdict = at_hand.read<Verdict>(Table::kVerdict, "verdict");
   require(verdict.relays.size() == subjects.size(), "the stored verdict is not that of the stored roster");
   return std::make_shared<const Survey>(
       JudgedEpoch{rules, at_hand.network->genesis.audit, subjects, draw, measurements, verdict});

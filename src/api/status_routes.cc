@@ -168,6 +168,7 @@ HttpResponse relays(const Call& call) {
                     {"epoch", finding ? Json(relay.judged_in) : Json()},
                     {"since", finding ? or_null(finding->since) : Json()},
                     {"margin", finding ? Json(finding->margin) : Json()},
+                    {"offered", finding ? Json(relay.is_offered) : Json()},
                     {"withheld", to_string(relay.withheld)}});
   }
   return json_response({{"relays", std::move(list)}});

@@ -2,6 +2,7 @@
 
 #include <fmt/compile.h>
 
+#include "audit/shown_estimate.h"
 #include "files/csv_writer.h"
 #include "files/finding_csv.h"
 
@@ -22,7 +23,7 @@ std::string country_text(const Country& country) {
 
 // Written as text, since a tree for each row costs more than the rest of a client's refresh.
 std::string row_text(const Audited& relay, const Finding& finding, bool has_score) {
-  const std::optional<Estimate>& estimate = finding.estimate;
+  const std::optional<Estimate> estimate = shown_estimate(finding);
   const bool proven = finding.basis != Basis::kNone;
   std::string countries;
   for (const Country& country : finding.countries) {
@@ -45,7 +46,7 @@ std::string row_text(const Audited& relay, const Finding& finding, bool has_scor
 }
 
 std::string document(Json head, std::string_view rows_name, const Verdict& verdict,
-                     std::string (*row)(const Audited&, const Finding&, bool has_score)) {
+                     const std::function<std::string(const Audited&, const Finding&, bool has_score)>& row) {
   head.update({{"network", verdict.network},
                {"epoch", verdict.epoch},
                {"complete", verdict.complete},
@@ -94,14 +95,15 @@ std::string verdict_as_geojson(const Verdict& verdict) {
                   });
 }
 
-std::string verdict_as_overview(const Verdict& verdict) {
+std::string verdict_as_overview(const Verdict& verdict, const std::optional<Offers>& offers) {
   return document(
-      Json::object(), "relays", verdict, [](const Audited& relay, const Finding& finding, bool /*has_score*/) {
+      Json::object(), "relays", verdict, [&](const Audited& relay, const Finding& finding, bool /*has_score*/) {
+        const Json is_offered = offers ? Json(offers->of(&relay - verdict.relays.data()).is_made) : Json();
         return json_text(
             Json::array({relay.id, to_string(relay.addresses), relay.claim.country.text(),
                          degrees(relay.claim.position.latitude_tenths), degrees(relay.claim.position.longitude_tenths),
                          to_string(finding.status), to_string(finding.reason), finding.score_percent / 100.0,
-                         basis_or_null(finding.basis)}));
+                         basis_or_null(finding.basis), is_offered}));
       });
 }
 

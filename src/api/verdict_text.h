@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "explain/offers.h"
 #include "http/json.h"
 #include "log/verdict.h"
 
@@ -14,8 +15,9 @@ Json row_of(const Audited& relay, const Finding& finding);
 
 std::string verdict_as_csv(const Verdict& verdict);
 std::string verdict_as_json(const Verdict& verdict);
-std::string verdict_as_geojson(const Verdict& verdict);   // A point for each relay, at its claim.
-std::string verdict_as_overview(const Verdict& verdict);  // A short array for each relay: what the page lists.
+std::string verdict_as_geojson(const Verdict& verdict);  // A point for each relay, at its claim.
+// A short array for each relay: what the page lists. `offers` is empty if the node lacks the epoch's state.
+std::string verdict_as_overview(const Verdict& verdict, const std::optional<Offers>& offers);
 
 std::string verdict_as(std::string_view format, const Verdict& verdict);  // "csv", "json" or "geojson".
 

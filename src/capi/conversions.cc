@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "audit/shown_estimate.h"
 #include "base/quoted_text.h"
 
 namespace driftway::capi {
@@ -69,7 +70,7 @@ void show(const Verdict& verdict, std::size_t row, driftway_visit visit, void* u
   const std::string basis(to_string(finding.basis));
   const std::string possible =
       fmt::format("{}", fmt::join(std::views::transform(finding.countries, &Country::text), ","));
-  const std::optional<Estimate>& estimate = finding.estimate;
+  const std::optional<Estimate> estimate = shown_estimate(finding);
   driftway_relay shown{relay.id.c_str(),
                        addresses.c_str(),
                        country.c_str(),

@@ -72,7 +72,7 @@ typedef struct {
   const char* reason;
   const char* possible_countries; /* Empty if the evidence rules out none. */
   double score;                   /* These four are NaN without driftway_add_diagnostics. */
-  double latitude;                /* Estimated. These three are NaN if there is no estimate. */
+  double latitude;                /* Estimated. These three are NaN if the times give no position. */
   double longitude;
   double radius_km;
   int64_t verified_since_epoch; /* Or -1. */
@@ -86,8 +86,8 @@ typedef struct {
   uint32_t epoch;
   int64_t closed_at;
   int64_t valid_until;
-  uint32_t enrolled; /* The bound on colluders holds for these relays, out of the directory's. */
-  uint32_t directory_size;
+  uint32_t enrolled;       /* The bound on colluders holds for these relays, out of the directory's. */
+  uint32_t directory_size; /* All of the network's relays, also those that take no part. */
 } driftway_summary;
 
 /* The library makes these two, and they never change, so threads may share them. Each outlives what it came from. */

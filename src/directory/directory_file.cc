@@ -135,7 +135,8 @@ DirectoryCopy parse_directory(std::string_view text, std::string_view name, cons
   if (copy.edition && hash_of_rows(part.substr(first_line_size(part))) != copy.edition->rows) {
     throw Error("{} is cut short or was edited: its rows are not the ones that were signed", name);
   }
-  parse_csv(text, name, {.required = {"id", "key", "address"}}, [&](CsvRow& row) {
+  parse_csv(text, name, {.required = {"id", "key", "address"}, .optional = {kNetworkSizeColumn}}, [&](CsvRow& row) {
+    copy.directory.network_size = std::max(copy.directory.network_size, network_size_in(row));
     const Listing listing = listing_in(row);
     if (!copy.directory.by_id.emplace(row.text("id"), listing).second) {
       throw Invalid("id {} appears twice", quoted_text(row.text("id")));
@@ -166,6 +167,13 @@ std::string stale_directory_words(WallTime published_at) {
 
 Listing listing_in(const CsvRow& row) {
   return {column(row, "key", from_hex<PublicKey>), column(row, "address", addresses_without_ports)};
+}
+
+std::uint32_t network_size_in(const CsvRow& row) {
+  const std::string_view cell = row.optional_text(kNetworkSizeColumn);
+  if (cell.empty()) return 0;
+  if (const auto size = parse_number<std::uint32_t>(cell)) return *size;
+  throw Invalid("{} is {}, which is not a plain whole number", kNetworkSizeColumn, quoted_text(cell));
 }
 
 std::string directory_text(const Directory& directory) {

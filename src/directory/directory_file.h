@@ -52,6 +52,10 @@ std::string stale_directory_words(WallTime published_at);
 
 Listing listing_in(const CsvRow& row);  // Ports after the addresses are dropped. Throws Invalid.
 
+// A column that any row may fill, and whose greatest number counts. Nodes of release 0.4.0 ignore it.
+inline constexpr const char* kNetworkSizeColumn = "network_size";
+std::uint32_t network_size_in(const CsvRow& row);  // 0 if it has none. Throws Invalid.
+
 std::string directory_text(const Directory& directory);
 
 // Puts the signed line above `csv`. It fills in the edition's `rows` and `signer`.

@@ -109,7 +109,7 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
     empty_lines_ = fresh.empty_lines;
   order_ = std::move(fresh.order);
   ended_its_line_ |= ends_its_line(text);
-  if (!directory_ || fresh.directory.by_id != directory_->by_id) {
+  if (!directory_ || fresh.directory != *directory_) {
     directory_ = std::make_shared<const Directory>(std::move(fresh.directory));
   }
   edition_ = fresh.edition;

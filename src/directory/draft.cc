@@ -71,6 +71,7 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
   }
   std::map<std::string_view, Addresses> running;
   for (const TorRouter& router : source.routers) running.emplace(router.fingerprint, router.addresses);
+  draft.network_size = running.size();
 
   for (const auto& [id, wish] : wishes) {
     const Addresses& asked = wish.listing.addresses;
@@ -126,16 +127,19 @@ Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBa
     draft.skipped.push_back(std::move(cause));
     add_possible_ids(row, named);
   };
-  parse_csv(text, name, {.required = {"id", "key", "address"}, .skip = skip}, [&](CsvRow& row) {
-    id = row.text("id");
-    named.insert(id);
-    const Listing listing = listing_in(row);
-    require(listing.key != PublicKey{}, "key: it is all zeros, which is no key");
-    Description{id, listing.addresses, 1, 1, {{'Z', 'Z'}}}.check();  // With any ports and claim, it could enrol.
-    if (draft.relays.emplace(id, ListedRelay{listing}).first->second.listing == listing) return;
-    disputed.insert(id);
-    throw Invalid("id {} has another row that differs, so neither is taken", quoted_text(id));
-  });
+  parse_csv(
+      text, name, {.required = {"id", "key", "address"}, .optional = {kNetworkSizeColumn}, .skip = skip},
+      [&](CsvRow& row) {
+        draft.network_size = std::max(draft.network_size, network_size_in(row));
+        id = row.text("id");
+        named.insert(id);
+        const Listing listing = listing_in(row);
+        require(listing.key != PublicKey{}, "key: it is all zeros, which is no key");
+        Description{id, listing.addresses, 1, 1, {{'Z', 'Z'}}}.check();  // With any ports and claim, it could enrol.
+        if (draft.relays.emplace(id, ListedRelay{listing}).first->second.listing == listing) return;
+        disputed.insert(id);
+        throw Invalid("id {} has another row that differs, so neither is taken", quoted_text(id));
+      });
   for (const std::string& each : disputed) draft.relays.erase(each);
   for (const auto& relay : basis.last) {
     if (named.contains(relay.first)) draft.relays.insert(relay);
@@ -155,12 +159,17 @@ Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBa
   return draft;
 }
 
-std::string edition_rows(const ListedRelays& relays) {
+std::string edition_rows(const ListedRelays& relays, std::uint32_t network_size) {
   CsvWriter csv;
-  csv.row({"id", "key", "address", "endorsed"});
+  csv.cell("id").cell("key").cell("address").cell("endorsed");
+  if (network_size != 0) csv.cell(kNetworkSizeColumn);
+  csv.end_row();
   for (const auto& [id, relay] : relays) {
-    csv.row({id, to_hex(relay.listing.key), to_string(relay.listing.addresses),
-             relay.endorsed_at ? utc_text(*relay.endorsed_at) : ""});
+    csv.cell(id).cell(to_hex(relay.listing.key)).cell(to_string(relay.listing.addresses));
+    csv.cell(relay.endorsed_at ? utc_text(*relay.endorsed_at) : "");
+    // It changes hourly, so in every row it would make the patch large.
+    if (network_size != 0) csv.cell(id == relays.begin()->first ? std::to_string(network_size) : "");
+    csv.end_row();
   }
   return csv.take();
 }

@@ -30,6 +30,7 @@ using MisdatedRequests = std::set<std::pair<std::string, std::string>>;
 
 struct Draft {
   ListedRelays relays;
+  std::uint32_t network_size = 0;       // As in Directory.
   std::vector<std::string> skipped;     // Each names a row or a relay, and says why it was not taken.
   std::vector<std::string> notes;       // Such as that a relay is listed at other addresses than it asked for.
   std::vector<std::string> doubts;      // Signs that the source is not whole, or not current.
@@ -54,8 +55,8 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
 // Throws Error, naming the file.
 Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBasis& basis, WallTime now);
 
-// The rows of an edition: CSV of id,key,address,endorsed.
-std::string edition_rows(const ListedRelays& relays);
+// The rows of an edition: CSV of id,key,address,endorsed, and network_size unless that is 0.
+std::string edition_rows(const ListedRelays& relays, std::uint32_t network_size = 0);
 ListedRelays parse_edition_rows(std::string_view text, std::string_view name);
 
 }  // namespace driftway

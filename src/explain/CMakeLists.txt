@@ -1,1 +1,1 @@
-driftway_library(explain driftway_history)
+driftway_library(explain driftway_client driftway_history)

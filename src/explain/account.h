@@ -4,6 +4,7 @@
 #include "audit/explanation.h"
 #include "audit/schedule.h"
 #include "base/bitmap.h"
+#include "explain/offers.h"
 #include "geo/latency_model.h"
 #include "geo/places.h"
 #include "history/spell.h"
@@ -56,6 +57,7 @@ struct Account {
   std::optional<Explanation::Past> past;
   std::vector<PastFinding> history;  // Oldest first, ending with this epoch.
   std::optional<Spell> spell;        // Unless it is verified. It is from the node's history, and the route adds it.
+  std::optional<Offer> offer;        // A study has no clients.
 };
 
 // What was measured in an epoch, of a network or of a study.
@@ -68,7 +70,7 @@ struct Proceedings {
   const Bitmap& reported;
 };
 
-// With nothing that only a log knows: addresses and history.
+// With nothing that only a log knows: addresses, history and the offer.
 Account account_in(const Proceedings& epoch, RelayIndex relay, const Explanation& seen);
 
 inline const Place& nearest_town(const Point& point) {

@@ -46,6 +46,7 @@ Account EpochAccounts::account_of(RelayIndex relay) const {
                                 context_.draw.schedule, measurements_, reported_},
                                relay, explainer_(relay));
   account.finding = verdict_.findings[relay.value];
+  account.offer = offers_.of(relay.value);
   account.withheld = listed.only(listed.families() ^ audited.addresses.families());
   account.shares_family = std::ranges::any_of(roster(), could_witness);
   for (const auto& [past, findings] : history_) {

@@ -42,6 +42,7 @@ class EpochAccounts {
   Measurements measurements_;
   Explainer explainer_;
   Verdict verdict_;  // As sealed. In step with the roster.
+  Offers offers_{verdict_, context_.state};
   Bitmap reported_;
   std::map<Epoch, std::vector<ShortFinding>> history_;  // Each by relay.
   Roster admitted_;

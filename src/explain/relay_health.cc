@@ -1,5 +1,6 @@
 #include "explain/relay_health.h"
 
+#include "explain/offers.h"
 #include "roster/listed_part.h"
 
 namespace driftway {
@@ -19,12 +20,14 @@ bool holds(const Roster& roster, const RelayHealth& relay) {
 void read_findings(std::span<RelayHealth> relays, const Archive& archive, Epoch epoch,
                    const std::shared_ptr<const State>& state) {
   const std::optional<Verdict> verdict = archive.load<Verdict>(Table::kVerdict, epoch);
-  if (!state || !verdict) return;
+  if (relays.empty() || !state || !verdict) return;
+  const Offers offers(*verdict, *state);
   for (RelayHealth& relay : relays) {
     if (relay.health != Health::kPending || !holds(state->roster, relay)) continue;
     const std::uint32_t row = find_relay(state->roster, relay.description.id).value().value;
     const Finding& finding = relay.finding.emplace(verdict->findings.at(row));
     relay.judged_in = epoch;
+    relay.is_offered = offers.of(row).is_made;
     relay.health = finding.status == Status::kVerified ? Health::kVerified : Health::kNotVerified;
     const Addresses& listed = relay.description.addresses;
     relay.withheld = listed.only(listed.families() ^ verdict->relays.at(row).addresses.families());

@@ -23,6 +23,7 @@ struct RelayHealth {
   Health health = Health::kPending;
   Epoch judged_in;
   std::optional<Finding> finding;  // If it is kVerified or kNotVerified.
+  bool is_offered = false;         // To clients that ask for its country, by that verdict.
   Addresses withheld;              // Those of a verified relay that clients are not offered.
   std::string key_holder;          // Another id that the roster has with its key.
   bool is_assessed = false;

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 
+#include "audit/shown_estimate.h"
 #include "explain/narration.h"
 #include "explain/past_words.h"
 
@@ -13,7 +14,6 @@ namespace narration {
 namespace {
 
 constexpr std::size_t kMostNamed = 6;
-constexpr Kilometres kWidestEstimate{10'000};  // A hemisphere. The centre of a wider circle means nothing.
 
 double in_ms(Microseconds time) { return std::chrono::duration<double, std::milli>(time).count(); }
 
@@ -57,6 +57,7 @@ class Narrator : Teller {
 
   void tell() {
     tell_answer(account_, words_);
+    tell_offer();
     say_since_when();
     describe_proof();
     tell_of_changes(account_, words_);
@@ -84,6 +85,31 @@ class Narrator : Teller {
   }
 
  private:
+  static std::string evidence_text(Basis basis, std::uint16_t within_km) {
+    if (basis == Basis::kNone) return "no proof of its own";
+    return fmt::format("the basis `{}`, within {} km", to_string(basis), within_km);
+  }
+
+  void tell_offer() {
+    if (!account_.offer || finding_.status != Status::kVerified) return;
+    const Offer& offer = *account_.offer;
+    const std::string_view code = claim_.country.text();
+    if (offer.is_made)
+      return say("`fetch --country {}` offers it. Relays that it offers in all: {}.", code, offer.relays);
+    say("`fetch --country {}` does not offer it, so clients that choose by country do not use it unless they ask for "
+        "any evidence. Relays with stronger evidence, which they get instead: {}. The weakest of those has {}, and "
+        "this "
+        "one has {}{}.",
+        code, offer.relays, evidence_text(offer.basis, offer.within_km),
+        evidence_text(finding_.basis, finding_.within_km),
+        finding_.basis >= offer.basis && finding_.within_km <= offer.within_km ? ", but may be across a border" : "");
+    advise(
+        "To be offered, it must answer witnesses in other towns quickly enough to match that evidence. Each "
+        "millisecond "
+        "that its line or a tunnel adds counts as about 100 km, and `driftway-audit preview --line MS` shows whether a "
+        "quicker line would do. The choice is made anew in each epoch.");
+  }
+
   void say_since_when() {
     if (!account_.spell) return;
     const auto [status, since, before] = *account_.spell;
@@ -273,8 +299,9 @@ class Narrator : Teller {
 
   // The centre of a wide circle says little, so it is set against the claim only if the claim is outside the circle.
   void give_estimate() {
-    if (!finding_.estimate || finding_.estimate->radius_km > kWidestEstimate.value) return;
-    const auto& [centre, radius_km] = *finding_.estimate;
+    const std::optional<Estimate> estimate = shown_estimate(finding_);
+    if (!estimate) return;
+    const auto& [centre, radius_km] = *estimate;
     const std::int32_t off_km = distance(centre, claim_.position).value;
     say("The round trips alone put it somewhere within {} km of {} ({}).{}", radius_km, text_of(centre),
         name_of(nearest_country(centre)),

@@ -1,11 +1,12 @@
 #include "files/finding_csv.h"
 
+#include "audit/shown_estimate.h"
 #include "files/csv_writer.h"
 
 namespace driftway {
 
 std::array<std::string, kFindingColumns.size()> finding_cells(const Finding& finding, bool has_score) {
-  const std::optional<Estimate>& estimate = finding.estimate;
+  const std::optional<Estimate> estimate = shown_estimate(finding);
   const bool proven = finding.basis != Basis::kNone;
   std::string countries;
   for (const Country& country : finding.countries) countries.append(countries.empty() ? 0 : 1, ' ') += country.text();

@@ -101,6 +101,35 @@ TEST_F(ExplainTest, EveryAccountAddsUpToTheSealedFinding) {
   }
 }
 
+TEST_F(ExplainTest, ARelayThatNoWitnessIsNearIsShownNowhere) {
+  const Verdict sealed = chain.archive.load<Verdict>(Table::kVerdict, {1}).value();
+  ASSERT_GT(sealed.findings[kLonely].estimate.value().radius_km, 10'000);
+  const auto file = [&](const char* name) {
+    return *local.answer({.target = fmt::format("/v1/epochs/1/{}", name)}).body;
+  };
+  for (const Json& row : {explain(kLonely)["finding"], Json::parse(file("verdict.json"))["relays"][kLonely],
+                          Json::parse(file("verdict.geojson"))["features"][kLonely]["properties"]}) {
+    EXPECT_EQ(Json::array({row["claimed_country"], row["lat"], row["lon"], row["radius_km"]}).dump(),
+              R"(["NZ",null,null,null])");
+  }
+  EXPECT_THAT(file("verdict.csv"), ::testing::ContainsRegex(",174\\.8,[a-z]+,[a-z-]+,[0-9.]+,,,,"));
+}
+
+// The verdict alone would offer both: it is the table that remembers the doubt about Poland.
+TEST(Offers, AreThoseOfTheTableThatClientsDownload) {
+  constexpr Country kGermany{{'D', 'E'}};
+  const Finding in_germany{Status::kVerified, Reason::kSupported, 0, {}, {kGermany}, {}, 1, 500, Basis::kOtherPlaces};
+  const Audited relay{.claim = {kGermany, kFrankfurt}};
+  const Verdict verdict{.complete = true, .relays = {relay, relay}, .findings = {in_germany, in_germany}};
+  State state = first_state(testing::small_genesis(2, 2));
+  EXPECT_TRUE(Offers(verdict, state).of(1).is_made);
+  state.roster[1].stated = RecentFindings{.countries = {{{{'P', 'L'}}, 0b11}}};
+  const Offer offer = Offers(verdict, state).of(1);
+  EXPECT_EQ(std::tuple(offer.is_made, offer.relays), std::tuple(false, 1U));
+  EXPECT_THAT(words_for({.relay = relay, .finding = in_germany, .offer = offer}).summary.at(1),
+              HasSubstr("across a border"));
+}
+
 TEST_F(ExplainTest, AVerifiedRelayHasItsWitnessesAndNothingToDo) {
   const Json explanation = explain(kHostileId);
   EXPECT_EQ(explanation["id"], kHostileId);
@@ -266,11 +295,13 @@ TEST(AccountWords, ARelayThatBeatsLightIsNotCalledSlow) {
 
 TEST(AccountWords, AWideEstimateIsNotSaidToBeNearTheClaim) {
   Account account = unverified_in_frankfurt(Reason::kContradicted);
-  account.finding.estimate = {{524, 49}, 9762};
+  account.finding.estimate = {{524, 49}, 2762};
   account.finding.countries = {{{'A', 'R'}}, {{'B', 'E'}}, {{'N', 'L'}}};
   const Words words = words_for(account);
-  EXPECT_THAT(words.summary, Contains(::testing::EndsWith("within 9762 km of 52.4, 4.9 (Netherlands).")));
+  EXPECT_THAT(words.summary, Contains(::testing::EndsWith("within 2762 km of 52.4, 4.9 (Netherlands).")));
   EXPECT_THAT(words.summary, Contains(HasSubstr("Netherlands, Belgium and Argentina")));
+  account.finding.estimate->radius_km = 9762;
+  EXPECT_THAT(words_for(account).summary, Not(Contains(HasSubstr("Netherlands"))));
 }
 
 TEST(AccountWords, AnAddressThatIsNotVouchedForIsNamed) {

@@ -121,6 +121,34 @@ class DirectoryFeedTest(NetworkTest):
         self.assertTrue(until(lambda: all(node.status().get("roster_size") == 11 for node in self.machines)))
         self.assertEqual(list(self.folder.glob("n*/directory.csv")), [])
 
+    def test_a_verdict_counts_the_relays_that_have_sent_no_request(self):
+        nodes = [self.tor_relay() for _ in range(4)]
+        self.routers += strangers(76)
+        self.make_genesis("--valid-epochs", 100, epoch_seconds=3)
+        told = self.publish().stderr
+        self.serve()
+        if released := os.environ.get("RELEASED_PROGRAMS"):  # It takes the edition, and is outvoted.
+            nodes[0].program = f"{released}/driftway-audit"
+        for node in nodes:
+            node.start("--new")
+        need(lambda: all(node.latest() >= 1 for node in nodes), "the first verdict")
+
+        def gauge():
+            verdict = json.loads(run(PROGRAM, "fetch", "--checkpoint", self.genesis, "--all", "--format", "json"))
+            return verdict["enrolled"], verdict["directory_size"]
+
+        self.assertTrue(until(lambda: gauge() == (4, 80), 10), gauge())
+        self.assertIn("4 of the network's 80 relays", told)
+        self.routers = self.routers[:-10]  # No row changes.
+        self.publish()
+        self.assertTrue(until(lambda: gauge() == (4, 70), 30), gauge())
+
+        # The size passes through a plain copy, also one from which a relay was banned by hand.
+        printed = run(PROGRAM, "directory", "--directory", self.published).splitlines(keepends=True)
+        (self.folder / "plain.csv").write_text("".join(printed[:1] + printed[2:]))
+        again = attempt(PROGRAM, "directory", "--directory", self.folder / "plain.csv")
+        self.assertIn("3 of the network's 70 relays", again.stderr)
+
     def test_a_node_refuses_an_older_copy_and_says_when_its_own_is_stale(self):
         node = self.tor_relay()
         self.make_genesis(epoch_seconds=3)

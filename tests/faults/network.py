@@ -85,7 +85,7 @@ class Machine:
 
     has_own_session = False  # The scheduler shares time by session.
 
-    def __init__(self, network: "NetworkTest", relays: int, addresses: list[str], founder: bool) -> None:
+    def __init__(self, network: "NetworkTest", relays: int, addresses: list[str], founder: bool, claim: str) -> None:
         self.network = network
         self.number = len(network.machines) + 1
         self.name = f"n{self.number}"
@@ -100,7 +100,7 @@ class Machine:
         self.directory_rows: list[str] = []
         self._plug_in()
         if relays:
-            self._init(relays, founder)
+            self._init(relays, founder, claim)
         else:
             self.folder.mkdir()
             self.config.write_text(f'genesis = "genesis.bin"\ndata = "data"\nlocal_http = "127.0.0.1:{LOCAL_PORT}"\n')
@@ -118,9 +118,9 @@ class Machine:
         for address in dict.fromkeys(" ".join(self.addresses).split()):
             self.add_address(address)
 
-    def _init(self, relays: int, founder: bool) -> None:
+    def _init(self, relays: int, founder: bool, claim: str) -> None:
         table = self.network.folder / f"{self.name}.csv"
-        rows = (f"{self.name}r{i},{self.addresses[i % len(self.addresses)]},DE,50.1,8.7\n" for i in range(relays))
+        rows = (f"{self.name}r{i},{self.addresses[i % len(self.addresses)]},{claim}\n" for i in range(relays))
         table.write_text("id,address,country,lat,lon\n" + "".join(rows))
         options = ["--force", "--public-http-port", PUBLIC_PORT, *(["--network", "trial"] if founder else [])]
         self.directory_rows = run(PROGRAM, "init", "--dir", self.folder, "--relays", table, *options).splitlines()[1:]
@@ -225,8 +225,10 @@ class NetworkTest(unittest.TestCase):
             if machine.log.exists():
                 print(f"--- {machine.name}", *machine.log.read_text(errors="replace").splitlines()[-15:], sep="\n")
 
-    def machine(self, relays: int = 1, addresses: list[str] | None = None, founder: bool = True) -> Machine:
-        self.machines.append(Machine(self, relays, addresses or ["10.0.{k}.1"], founder))
+    def machine(
+        self, relays: int = 1, addresses: list[str] | None = None, founder: bool = True, claim: str = "DE,50.1,8.7"
+    ) -> Machine:
+        self.machines.append(Machine(self, relays, addresses or ["10.0.{k}.1"], founder, claim))
         return self.machines[-1]
 
     def publish_directory(self) -> None:

@@ -20,6 +20,15 @@ from network import PROGRAM, PROGRAMS, ROOT, TRUST_FOUNDERS, NetworkTest, attemp
 UPGRADE_STEP = "Run release 0.4.0 until `status` shows version 4"
 
 
+def without_vast_circles(table):
+    """Earlier releases printed a position whatever its radius. Every other byte is the same."""
+    return re.sub(
+        r"(?m)^((?:[^,\n]*,){8})[^,\n]+,[^,\n]+,(\d+),",
+        lambda row: row[1] + ",,," if int(row[2]) > 3000 else row[0],
+        table,
+    )
+
+
 class Released(NetworkTest):
     fixture = ""
 
@@ -56,7 +65,7 @@ class Released(NetworkTest):
         summaries = [self.recompute(self.homes[1], "--epoch", epoch, "--format", "summary") for epoch in epochs]
         self.assertEqual("".join(summaries), expected)
         verdict = self.recompute(self.homes[2], "--epoch", self.last, "--format", "csv")
-        self.assertEqual(verdict, (self.folder / "verdict.csv").read_text())
+        self.assertEqual(verdict, without_vast_circles((self.folder / "verdict.csv").read_text()))
         exported = ["--genesis", self.genesis, "--file", self.folder / "exported.epoch", "--format", "summary"]
         self.assertEqual(run(PROGRAM, "recompute", *exported), summaries[self.last - 3])
         return verdict

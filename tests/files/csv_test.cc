@@ -173,5 +173,13 @@ TEST(FindingCells, RenderEveryField) {
   EXPECT_THAT(finding_cells({}), ElementsAre("unverified", "offline", "0.00", "", "", "", "", "", "0", "", ""));
 }
 
+TEST(FindingCells, ShowNoPlaceForACircleThatSaysNothing) {
+  const auto latitude = [](std::uint16_t radius_km) {
+    return finding_cells({.estimate = Estimate{{390, -775}, radius_km}})[3];
+  };
+  EXPECT_EQ(latitude(3000), "39.0");
+  EXPECT_EQ(latitude(3001), "");
+}
+
 }  // namespace
 }  // namespace driftway

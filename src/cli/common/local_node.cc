@@ -14,6 +14,7 @@ namespace {
 // A node looks its relays up about a second after it has caught up.
 constexpr int kMostTries = 50;
 constexpr Milliseconds kBetweenTries{200};
+constexpr const char* kNotOffered = ", but not offered by `fetch --country`";
 
 bool awaits_assessment(const LocalNode& node) {
   return node.status.at("caught_up") == true &&
@@ -121,15 +122,20 @@ std::string local_url(const NodeConfig& config) {
   return "http://" + to_string(listeners.front());
 }
 
+bool is_passed_over(const Json& relay) {
+  return relay.at("health") == to_string(Health::kVerified) && relay.value("offered", Json()) == false;
+}
+
 std::string condition_of(const Json& relay) {
+  if (is_passed_over(relay)) return relay.at("summary").get<std::string>() + kNotOffered;
   const bool is_unknown = !relay.value("assessed", true) && relay.at("health") == "pending";
   return is_unknown ? "not known until the node has caught up" : relay.at("summary").get<std::string>();
 }
 
 std::string describe(const Json& relay) {
-  std::string summary = condition_of(relay);
-  if (relay.at("since").is_null()) return summary;
-  return fmt::format("{} since epoch {}, margin {}", summary, relay.at("since").dump(), relay.at("margin").dump());
+  if (relay.at("since").is_null()) return condition_of(relay);
+  return fmt::format("{} since epoch {}, margin {}{}", relay.at("summary").get<std::string>(), relay.at("since").dump(),
+                     relay.at("margin").dump(), is_passed_over(relay) ? kNotOffered : "");
 }
 
 }  // namespace driftway

@@ -31,6 +31,7 @@ struct LocalNode {
 };
 
 std::string local_url(const NodeConfig& config);  // Throws Error if it has neither local_http nor monitor_http.
+bool is_passed_over(const Json& relay);           // It is verified, but clients prefer others of its country.
 std::string condition_of(const Json& relay);
 std::string describe(const Json& relay);  // One of `relays`.
 

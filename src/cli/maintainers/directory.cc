@@ -15,7 +15,6 @@
 namespace driftway {
 namespace {
 
-constexpr std::array kListedColumns{"id", "key", "address", "change"};
 using ListedRows = std::vector<std::vector<std::string>>;
 
 Draft draft_of(const DirectoryOptions& options, std::string_view network_name, const DraftBasis& basis, WallTime now) {
@@ -48,9 +47,9 @@ std::string misdated_text(const MisdatedRequests& requests) {
   return csv.take();
 }
 
-std::vector<std::string> cells_of_relay(const ListedRelays::value_type& relay, std::string_view change = "") {
+std::vector<std::string> cells_of_relay(const ListedRelays::value_type& relay, std::string_view last_cell) {
   const Listing& listing = relay.second.listing;
-  return {relay.first, to_hex(listing.key), to_string(listing.addresses), std::string(change)};
+  return {relay.first, to_hex(listing.key), to_string(listing.addresses), std::string(last_cell)};
 }
 
 ListedRows changes_between(const ListedRelays& last, const ListedRelays& next) {
@@ -69,17 +68,20 @@ ListedRows changes_between(const ListedRelays& last, const ListedRelays& next) {
   return rows;
 }
 
-std::string listed_rows_as(std::string_view format, const ListedRows& rows, std::size_t columns, const Draft& draft) {
+std::string listed_rows_as(std::string_view format, const ListedRows& rows, std::string_view last_column,
+                           const Draft& draft) {
+  const std::array<std::string_view, 4> names{"id", "key", "address", last_column};
+  const std::size_t columns = names.size() - (last_column.empty() ? 1 : 0);
   if (format == "csv") {
     CsvWriter csv;
-    csv.row(std::span(kListedColumns).first(columns));
+    csv.row(std::span(names).first(columns));
     for (const auto& row : rows) csv.row(std::span(row).first(columns));
     return csv.take();
   }
   Json relays = Json::array();
   for (const auto& row : rows) {
     Json& relay = relays.emplace_back();
-    for (std::size_t column = 0; column < columns; ++column) relay[kListedColumns.at(column)] = row[column];
+    for (std::size_t column = 0; column < columns; ++column) relay[std::string(names.at(column))] = row[column];
   }
   return json_text({{"relays", std::move(relays)}, {"skipped", draft.skipped}}) + "\n";
 }
@@ -131,24 +133,32 @@ void run_directory(const DirectoryOptions& options) {
   Doubts doubts;
   for (const std::string& doubt : draft.doubts) doubts.add(doubt);
   doubts.settle(options.force);
+  if (draft.network_size == 0) {
+    tell("the source has no column {}, so verdicts will take its {} relays for the whole network", kNetworkSizeColumn,
+         draft.relays.size());
+  } else {
+    tell("{} of the network's {} relays are listed", draft.relays.size(), draft.network_size);
+  }
 
   if (!key) {
     ListedRows rows;
-    for (const auto& relay : draft.relays) rows.push_back(cells_of_relay(relay));
+    for (const auto& relay : draft.relays) rows.push_back(cells_of_relay(relay, std::to_string(draft.network_size)));
     const char* end_mark = options.format == "csv" ? "\n" : "";  // So that a node can tell a ban from a cut.
-    return write_output(listed_rows_as(options.format, rows, kListedColumns.size() - 1, draft) + end_mark);
+    return write_output(listed_rows_as(options.format, rows, draft.network_size == 0 ? "" : kNetworkSizeColumn, draft) +
+                        end_mark);
   }
   const WallTime valid_until = published_at + options.valid_epochs * network->genesis.epoch_length;
   const Edition edition{network->id, published_at, std::min(valid_until, draft.valid_until.value_or(valid_until))};
-  const std::string next = signed_directory_text(edition_rows(draft.relays), edition, *key, draft.source_time);
+  const std::string next =
+      signed_directory_text(edition_rows(draft.relays, draft.network_size), edition, *key, draft.source_time);
   if (!text.empty()) {
     write_file_atomically(options.out.string() + kPatchSuffix, text_of(make_patch(bytes_of(next), bytes_of(text))));
   }
   write_file_atomically(options.out, next);
   tell("wrote {} with {} relays, valid until {}. Nodes follow it with directory_key = \"{}\"", options.out.string(),
        draft.relays.size(), utc_text(edition.valid_until), to_hex(key->public_key()));
-  write_summary_of(options.out, listed_rows_as(options.format, changes_between(basis.last, draft.relays),
-                                               kListedColumns.size(), draft));
+  write_summary_of(options.out,
+                   listed_rows_as(options.format, changes_between(basis.last, draft.relays), "change", draft));
 }
 
 }  // namespace driftway

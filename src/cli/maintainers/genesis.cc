@@ -50,6 +50,12 @@ Roster founders_of(const GenesisOptions& options, Doubts& doubts) {
     }
     if (options.history.empty()) founder.standing = KeptStanding::of_founder();
   }
+  if (directory && directory->relays_in_network() > founders.size()) {
+    tell(
+        "the founders are {} of the network's {} relays. The promises hold only if no operator has over 15% of the "
+        "founders",
+        founders.size(), directory->relays_in_network());
+  }
   tell_of_shared_ports(descriptions);
   doubts.check_addresses(descriptions);
   if (!options.history.empty()) {

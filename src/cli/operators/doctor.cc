@@ -96,11 +96,14 @@ class Doctor {
     }
     const DirectoryWatch watch = result.get();
     if (!watch.problem().empty()) throw Error("{}", watch.problem());
-    const std::size_t relays = directory_.emplace(*watch.directory()).by_id.size();
+    const Directory& held = directory_.emplace(*watch.directory());
+    std::string relays =
+        fmt::format("{} relays{}", held.by_id.size(),
+                    held.network_size == 0 ? "" : fmt::format(" of the network's {}", held.network_size));
     const std::optional<Edition>& edition = watch.edition();
-    if (!edition) return fmt::format("{} relays", relays);
+    if (!edition) return relays;
     if (now.wall > edition->valid_until) throw Error("{}", stale_directory_words(edition->published_at));
-    return fmt::format("{} relays, published at {}", relays, utc_text(edition->published_at));
+    return fmt::format("{}, published at {}", relays, utc_text(edition->published_at));
   }
 
   std::string keys() const { return fmt::format("{} different ones", read_keys_of(config_).size()); }

@@ -99,6 +99,13 @@ class RelayChecks {
     if (hosted->value("refused", false)) {
       return result(Mark::kFail, "{}", summary);
     }
+    if (is_passed_over(*hosted)) {
+      return {Mark::kWarn, condition_of(*hosted), [hosted] {
+                return fmt::format(
+                    "{}, since other relays there have stronger evidence.\n      `driftway-audit explain {}` says more",
+                    describe(*hosted), hosted->at("id").dump());
+              }};
+    }
     if (const auto withheld = hosted->at("withheld").get<std::string>(); !withheld.empty()) {
       return result(Mark::kWarn, "{}: too few partners timed it at {}. Check that UDP port {} is open there", summary,
                     withheld, relay.description.probe_port);

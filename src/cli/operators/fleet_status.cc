@@ -12,8 +12,8 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostMachinesAskedAtOnce = 64;
-constexpr std::array kFleetColumns{"machine", "state",  "version",  "epoch",  "peers",
-                                   "seats",   "relays", "verified", "problem"};
+constexpr std::array kFleetColumns{"machine", "state",  "version",  "epoch",   "peers",
+                                   "seats",   "relays", "verified", "offered", "problem"};
 
 struct FleetMachine {
   std::string name;
@@ -68,6 +68,11 @@ Json fleet_row(const Egress& egress, const FleetMachine& machine) {
                 {"seats", node.status.at("seats").size()},
                 {"relays", node.relays.size()},
                 {"verified", std::count_if(node.relays.begin(), node.relays.end(), is_verified)}});
+    // A node of release 0.4.0 does not say.
+    if (std::ranges::all_of(node.relays, [](const Json& relay) { return relay.contains("offered"); })) {
+      row["offered"] =
+          std::ranges::count_if(node.relays, [](const Json& relay) { return relay.at("offered") == true; });
+    }
     problems = relay_problems(node, machine.ids);
     if (machine.config) node.require_relays_of(*machine.config);
     node.require_health(machine.config);

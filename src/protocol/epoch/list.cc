@@ -17,7 +17,7 @@ List make_list(const Context& context, const LocalState& local, const Pool& pool
   const Roster& roster = context.state.roster;
   List list{.time = now,
             .reports = pool.held({Kind::kReport}),
-            .directory_size = static_cast<std::uint32_t>(directory.by_id.size()),
+            .directory_size = directory.relays_in_network(),
             .previous_was_late = previous_was_late(context, local.archive),
             .nonces = pool.held({Kind::kNonce})};
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {

@@ -1,0 +1,34 @@
+"""An operator is told what clients really do with its relay."""
+
+import json
+import unittest
+
+from network import PROGRAM, NetworkTest, need, run
+
+
+class OffersTest(NetworkTest):
+    def test_a_verified_relay_that_clients_pass_over_is_told_so(self):
+        """Its witnesses are in Karlsruhe, and it claims Saarlouis, so they cannot place it as closely as each other."""
+        offered, *_ = [self.machine(claim="DE,49.0,8.4") for _ in range(5)]
+        passed_over = self.machine(claim="DE,49.3,6.8")
+        self.launch(0, "--valid-epochs", 100, epoch_seconds=3)
+        need(lambda: offered.is_verified() and passed_over.is_verified(), "both to be verified")
+        fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", offered.url, "--format", "ids"]
+        listed = run(*fetch, "--country", "DE").split()
+        self.assertEqual(listed, [f"n{number}r0" for number in range(1, 6)])
+
+        for node, is_offered in ((offered, True), (passed_over, False)):
+            explained = json.loads(node.tool("explain", f"{node.name}r0", "--json").stdout)
+            self.assertEqual(explained["advice"] == ["Nothing needs doing."], is_offered, explained["advice"])
+            self.assertEqual(explained["offered"], is_offered)
+            self.assertIn("offers it" if is_offered else "does not offer it", explained["summary"][1])
+            for command in ("status", "doctor"):
+                done = node.tool(command)
+                self.assertEqual((done.returncode, "not offered" in done.stdout), (0, not is_offered), done.stdout)
+            self.assertIn(f",1,1,{is_offered:d},", node.tool("status", "--format", "csv").stdout)
+        overview = offered.get("/v1/epochs/latest/overview")["relays"]
+        self.assertEqual([row[0] for row in overview if row[9]], listed)
+
+
+if __name__ == "__main__":
+    unittest.main()
