@@ -1,1 +1,1 @@
-driftway_library(lab_arena driftway_lab_cluster driftway_lab_verloc driftway_preview driftway_rule Threads::Threads)
+driftway_library(lab_arena driftway_lab_wide driftway_lab_cluster driftway_lab_verloc driftway_preview driftway_rule Threads::Threads)

@@ -11,6 +11,7 @@
 #include "lab/arena/report.h"
 #include "lab/arena/search.h"
 #include "lab/arena/tables.h"
+#include "lab/wide/table.h"
 #include "lab/world/case_options.h"
 
 namespace driftway::arena {
@@ -34,6 +35,7 @@ struct Options {
   std::uint32_t steps = 30;
   Goal goal = Goal::kAccept;
   std::vector<std::string> countries;
+  std::string plot;
   std::filesystem::path out;
 
   std::vector<Case> cases() const { return cases_of(first, families, seeds); }
@@ -49,6 +51,12 @@ void play_cases(const Options& options) {
   const std::vector<Score> scores = scores_of(options.cases(), options.rule, options.jobs, options.more_epochs);
   write_output(table_text(scores));
   if (!options.out.empty()) write_file_atomically(options.out, cases_csv(scores));
+}
+
+void play_wide_cases(const Options& options) {
+  wide::Case first{.seed = options.first.seed, .mesh = options.first.mesh, .plot = options.plot};
+  if (options.first.relays > 0) first.relays = options.first.relays;
+  write_output(wide::table_of(first, options.seeds, [&] { return options.rule.make(); }, options.jobs));
 }
 
 void print_report(const Options& options) {
@@ -228,6 +236,15 @@ void add_commands(CLI::App& program) {
   CLI::App& long_run = add_command(program, "longrun", "Play one case for many epochs", options, check_long_run);
   add_one_case(long_run, *options);
   long_run.add_option("--epochs", options->epochs)->check(CLI::Range(1U, kMostEpochs));
+
+  options = std::make_shared<Options>(Options{.first = {.seed = 0, .relays = 0}});
+  CLI::App& wide =
+      add_command(program, "wide", "Play the worlds on which version 5 is trained", options, play_wide_cases);
+  wide.remove_option(wide.get_option("--set"));
+  wide.get_option("--relays")->default_str("")->description("By default each seed draws from 150 to 9,000");
+  wide.add_option("--plot", options->plot, "By default each seed draws one")->check(CLI::IsMember(wide::plot_names()));
+  add_seeds(wide, *options);
+  wide.get_option("--seeds")->description("Cases in all");
 
   program.add_subcommand("choices", "List the families, and the choices of a world and a plot")->callback(list_choices);
 }
