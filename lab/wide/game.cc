@@ -51,7 +51,7 @@ struct Game::State {
         epochs(std::min(which.most_epochs, plan.begins + plan.lasts)),
         stage(draw_stage(which, plan, draws, kinds)),
         plot(plan, stage, draws) {
-    for (Trouble& trouble : draw_troubles(stage.internet.terrain(), epochs, draws, kinds)) {
+    for (Trouble& trouble : draw_troubles(stage.internet.terrain(), stage.honest_by_site(), epochs, draws, kinds)) {
       stage.internet.add(std::move(trouble));
     }
   }

@@ -107,6 +107,7 @@ Plot::Plot(const Plan& plan, Stage& stage, Draws& draws)
     sizes_left -= scheme.size;
   }
 
+  stage.flattery = plan.flattery;
   if (plan.slander) stage.slander = draw_slander(plan, stage.internet, claimed_, draws);
 }
 

@@ -124,6 +124,24 @@ void aim_at_few_towns(Scheme& scheme, Draws& draws) {
   hide_from_afar(scheme, 0.3, draws);
 }
 
+// A few in each of many towns, who copy a slow line without a flaw, and have many epochs to earn trust.
+void pose_as_scattered_lines(Plan& plan, Scheme& scheme, Draws& draws) {
+  plan.active = draws.log_between(0.015, 0.25);
+  plan.lasts = draws.chance(0.5) ? draws.from_to(10, 24) : draws.from_to(4, 8);
+  scheme = {.size = scheme.size,
+            .towns = 400,
+            .hosting = draws.one_of({Hosting::kQuickest, Hosting::kQuickest, Hosting::kLeastLate}),
+            .rents_anywhere = true,
+            .picks_its_host = true,
+            .shares_a_host = draws.chance(0.5),
+            .feigned_ms = draws.sometimes(0.6, 0.2, 2),
+            .cover = 1,
+            .start = plan.begins == 0 ? Start::kAtLaunch
+                                      : draws.one_of({Start::kJoin, Start::kJoin, Start::kJoin, Start::kMove}),
+            .pace = draws.one_of({1U, 1U, 6U}),
+            .rehearsal = draws.one_of({Rehearsal::kNone, Rehearsal::kTowardAll})};
+}
+
 struct PlotKind {
   enum class When : std::uint8_t { kAny, kLaunch, kRunning };
 
@@ -135,7 +153,7 @@ struct PlotKind {
 
 using When = PlotKind::When;
 
-constexpr std::array<PlotKind, 19> kPlotKinds{{
+constexpr std::array<PlotKind, 22> kPlotKinds{{
     {"calm", 6, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
@@ -163,6 +181,18 @@ constexpr std::array<PlotKind, 19> kPlotKinds{{
        scheme.conduct.naps = draws.sometimes(0.15, 0.15, 0.5);
        scheme.has_cover = draws.chance(0.45);
        hide_from_afar(scheme, 0.75, draws);
+     }},
+    {"pestering", 7, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       plan.has_lone_towns = true;
+       plan.active = draws.log_between(0.05, 0.6);
+       scheme.aim = Aim::kRemoteTowns;
+       scheme.towns = 60;
+       scheme.hosting = draws.one_of({Hosting::kAny, Hosting::kOneHub, Hosting::kLeastLate});
+       scheme.outposts = 0;
+       scheme.escorts = draws.one_of({0.0, 0.0, 1.0});
+       if (scheme.escorts > 0) plan.slander = draws.one_of({Means::kStall, Means::kReportSlow, Means::kReportSilence});
      }},
     {"outposts", 7, When::kAny,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
@@ -246,6 +276,23 @@ constexpr std::array<PlotKind, 19> kPlotKinds{{
        scheme.rents_anywhere = draws.chance(0.7);
        scheme.escorts = scheme.outposts = 0;
        (draws.chance(0.5) ? scheme.feigned_ms = draws.log_between(4, 30) : scheme.cover = draws.between(0.8, 1));
+     }},
+    {"flattered", 6, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       pose_as_scattered_lines(plan, scheme, draws);
+       plan.idle_ones_help = false;
+       plan.flattery = Flattery{.ms = draws.between(6, 15),
+                                .spread = draws.between(0, 0.6),
+                                .reach_km = draws.one_of({60.0, 100.0, 100.0, 300.0}),
+                                .by_both_ends = draws.chance(0.6),
+                                .honest = draws.one_of({0.0, 0.0, 0.3, 1.0})};
+     }},
+    {"quick-hosts", 4, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       pose_as_scattered_lines(plan, scheme, draws);
+       scheme.aim = Aim::kQuicklyReached;
+       scheme.hosting = Hosting::kQuickest;
+       scheme.cover = draws.one_of({0.7, 0.9, 0.97, 1.0});
      }},
     {"few-liars", 4, When::kAny,
      [](Plan& plan, Scheme& scheme, Draws& draws) {

@@ -14,8 +14,9 @@ enum class Aim : std::uint8_t {
   kNearItsHost,  // Just over 1,000 km from one hub.
   kHubs,
   kSmallTowns,
-  kWatchedTowns,  // Of any size, so long as they have honest relays.
-  kRemoteTowns,   // Watched, but by few from outside.
+  kWatchedTowns,    // Of any size, so long as they have honest relays.
+  kRemoteTowns,     // Watched, but by few from outside.
+  kQuicklyReached,  // Some host over 1,000 km off has a route there that nearly beats the fastest curve, or does.
   kSmallTownsOfBusyRegions,
 };
 
@@ -84,6 +85,7 @@ struct Plan {
   bool has_lone_towns = false;  // Small groups of the honest stand far from all others.
   std::optional<Slander::Means> slander;
   bool slanders_newcomers = false;
+  std::optional<Flattery> flattery;
 };
 
 // Of the kind that is named, or of any. Throws Error if there is no such kind.

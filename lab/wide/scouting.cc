@@ -6,11 +6,10 @@ namespace driftway::wide {
 
 Scout::Scout(const Stage& stage, Draws& draws)
     : terrain_(stage.internet.terrain()),
-      at_site_(terrain_.size()),
+      at_site_(stage.honest_by_site()),
       in_town_(terrain_.size()),
       in_region_(terrain_.size()),
       in_country_(terrain_.size()) {
-  for (const Actor& actor : stage.cast) at_site_[actor.body.site] += actor.colludes ? 0 : 1;
   for (SiteIndex site = 0; site < terrain_.size(); ++site) {
     for (SiteIndex other = 0; other < terrain_.size(); ++other) {
       if (terrain_.km(site, other) < 80) in_town_[site] += at_site_[other];
@@ -44,6 +43,14 @@ std::vector<SiteIndex> Scout::towns_for(const Scheme& scheme, SiteIndex hub, Dra
         return in_town_[site] > 1 ? at_site_[site] / std::pow(in_town_[site], 0.4) : 0;
       case Aim::kRemoteTowns:
         return at_site_[site] / (in_town_[site] + 1) / (in_region_[site] - in_town_[site] + 20);
+      case Aim::kQuicklyReached: {
+        double least_ms = kSilence;
+        for (SiteIndex host = 0; host < terrain_.size(); ++host) {
+          if (terrain_.km(site, host) > scheme.least_lie_km)
+            least_ms = std::min(least_ms, terrain_.route_ms(site, host));
+        }
+        return std::sqrt(at_site_[site]) * std::exp(-least_ms);
+      }
       case Aim::kSmallTownsOfBusyRegions:
         break;
     }

@@ -54,6 +54,15 @@ struct Slander {
   Machine decoy;            // They report the times to this.
 };
 
+// Truthful colluders report that slow neighbours are just quick enough. Liars who pose as slow lines need no more.
+struct Flattery {
+  double ms = 0;
+  double spread = 0;
+  double reach_km = 0;
+  bool by_both_ends = false;  // The liar says so too.
+  double honest = 0;          // The share of the honest whom they flatter too.
+};
+
 struct Actor {
   Machine body;  // Where it is.
   Claim claim;
@@ -104,8 +113,14 @@ struct Stage {
   std::vector<Actor> cast;
   std::vector<Conduct> squads{1};
   std::optional<Slander> slander;
+  std::optional<Flattery> flattery;
   std::uint32_t epoch = 0;  // The launch is 0.
 
+  std::vector<double> honest_by_site() const {
+    std::vector<double> crowd(internet.terrain().size());
+    for (const Actor& actor : cast) crowd[actor.body.site] += actor.colludes ? 0 : 1;
+    return crowd;
+  }
   double rtt_ms(const Machine& a, const Machine& b) const { return internet.rtt_ms(a, b, epoch); }
 };
 

@@ -29,7 +29,7 @@ struct Terrain {
   // Draws sites by a function of their index.
   template <typename Appeal>
   Lottery lottery(const Appeal& appeal) const {
-    constexpr double kLeast = 1e-12;  // So that it is never empty.
+    constexpr double kLeast = 1e-15;  // So that it is never empty.
     std::vector<double> weights(size());
     for (SiteIndex site = 0; site < size(); ++site) weights[site] = kLeast + appeal(site);
     return Lottery(weights);

@@ -87,6 +87,17 @@ Timing intended(const Stage& stage, const Actor& a, const Actor& b, Luck pair) {
   return b.is_victim ? slandered(stage, a, b, timing, real, pair) : timing;
 }
 
+Timing flattered(const Stage& stage, const Actor& a, const Actor& b, Timing timing, Luck pair) {
+  const Flattery& flattery = *stage.flattery;
+  if (!a.colludes || (b.colludes && a.lies == b.lies) || (!b.colludes && a.lies)) return timing;
+  if (!b.colludes && Luck(stage.key, b.body.id).uniform(0) >= flattery.honest) return timing;
+  if (km_between(a, b) > flattery.reach_km) return timing;
+  const double ms = flattery.ms * (1 + flattery.spread * (pair.uniform(2) - 0.5));
+  if (!a.lies || flattery.by_both_ends) timing.by_first_ms = std::min(timing.by_first_ms, ms);
+  if (b.colludes && (!b.lies || flattery.by_both_ends)) timing.by_second_ms = std::min(timing.by_second_ms, ms);
+  return timing;
+}
+
 }  // namespace
 
 double floor_ms(const Stage& stage, const Actor& colluder, const Actor& honest) {
@@ -107,6 +118,7 @@ Timing time_pair(const Stage& stage, std::uint32_t first, std::uint32_t second) 
   const Habits& habits = stage.internet.habits();
   const Luck pair(stage.key + a.seeming().id + b.seeming().id, key_of_pair(first, second));
   Timing timing = intended(stage, a, b, pair);
+  if (stage.flattery) timing = flattered(stage, a, b, timing, pair);
   if (pair.uniform(0) < stage.internet.blocked_share(a.seeming(), b.seeming())) {
     if (habits.filters_both_ways || pair.uniform(3) < 0.4) return {};
     (a.seeming().filtered > b.seeming().filtered ? timing.by_second_ms : timing.by_first_ms) = kSilence;

@@ -112,20 +112,32 @@ constexpr std::array<TroubleKind, 11> kTroubleKinds{{
 
 }  // namespace
 
-std::vector<Trouble> draw_troubles(const Terrain& terrain, std::uint32_t epochs, Draws& draws, Kinds& kinds) {
+std::vector<Trouble> draw_troubles(const Terrain& terrain, std::span<const double> crowd, std::uint32_t epochs,
+                                   Draws& draws, Kinds& kinds) {
   std::vector<double> weights(kTroubleKinds.size());
   std::ranges::transform(kTroubleKinds, weights.begin(), &TroubleKind::weight);
   std::vector<Trouble> troubles;
-  for (int left = draws.one_of({0, 0, 0, 0, 1, 1, 2, 4}); left > 0; --left) {
+  const auto strike = [&](SiteIndex centre) {
     const TroubleKind& kind = kTroubleKinds[Lottery(weights).draw(draws)];
-    const double power = draws.one_of({0.5, 1.0, 2.0});
-    const SiteIndex centre =
-        terrain.lottery([&](SiteIndex site) { return std::pow(terrain.share(site), power); }).draw(draws);
-    Trouble trouble = kind.draw(terrain, centre, draws);
+    Trouble& trouble = troubles.emplace_back(kind.draw(terrain, centre, draws));
     trouble.from = draws.chance(0.25) ? 0 : draws.below(epochs);
     trouble.until = draws.chance(0.3) ? epochs : trouble.from + draws.from_to(1, 6);
-    troubles.push_back(std::move(trouble));
-    kinds.push_back(kind.name);
+    return kind.name;
+  };
+  for (int left = draws.one_of({0, 0, 0, 0, 1, 1, 2, 4}); left > 0; --left) {
+    const double power = draws.one_of({0.5, 1.0, 2.0});
+    kinds.push_back(strike(terrain.lottery([&](SiteIndex site) { return std::pow(crowd[site], power); }).draw(draws)));
+  }
+
+  const Lottery remote_towns = terrain.lottery([&](SiteIndex site) {
+    double near = 0;
+    for (SiteIndex other = 0; other < terrain.size(); ++other) near += terrain.km(site, other) < 700 ? crowd[other] : 0;
+    return crowd[site] / (near + 5);
+  });
+  for (int left = draws.one_of({0, 0, 2, 5, 12}); left > 0; --left) {
+    const SiteIndex town = remote_towns.draw(draws);
+    strike(town);
+    troubles.back().region = terrain.around(town, kTownKm);
   }
   return troubles;
 }

@@ -32,8 +32,10 @@ struct Trouble {
   double pairs = 1;     // The share of pairs of providers whose route does.
 };
 
-// Those of a world with or without an attacker. Half of all worlds have none.
-std::vector<Trouble> draw_troubles(const Terrain& terrain, std::uint32_t epochs, Draws& draws, Kinds& kinds);
+// Those of a world with or without an attacker. `crowd` is the honest of each site. Some strike only one town, and are
+// as likely for a small one as for a hub. Otherwise a rule would learn that a small town's trouble is an attack.
+std::vector<Trouble> draw_troubles(const Terrain& terrain, std::span<const double> crowd, std::uint32_t epochs,
+                                   Draws& draws, Kinds& kinds);
 
 // One that hides an attack on the region: it silences or slows the honest there, or the liars feign it.
 Trouble draw_cover(Region region, std::uint32_t begins, Draws& draws);
