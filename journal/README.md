@@ -45,6 +45,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [old-epochs](old-epochs.md): Old epochs are kept by share, and copied when keepers leave.
 - [encoding](encoding.md): One encoding, derived from the structs.
 - [version-3](version-3.md): The sealed bytes of version 3.
+- [the-past](the-past.md): Nodes run nothing before version 4, and a second program recomputes the rest.
 - [format-2](format-2.md): How a log of format 1 is read and relaunched.
 
 ### The node

@@ -18,6 +18,8 @@ from known_bugs import promise
 from network import PROGRAM, PROGRAMS, ROOT, TRUST_FOUNDERS, NetworkTest, attempt, need, run, until
 
 UPGRADE_STEP = "Run release 0.4.0 until `status` shows version 4"
+RELEASED = Path(os.environ.get("RELEASED_PROGRAMS", "")).resolve() / "driftway-audit"
+needs_the_release = unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs a build of the last release")
 
 
 def without_vast_circles(table):
@@ -34,7 +36,7 @@ class Released(NetworkTest):
 
     def setUp(self):
         super().setUp()
-        run("tar", "-C", self.folder, "--no-same-owner", "-xf", ROOT / "tests/released" / self.fixture)
+        self.unpack(self.fixture)
         self.homes = sorted(self.folder.glob("node-*"))
         for home in self.homes:
             settings = home / "node.toml"
@@ -50,6 +52,13 @@ class Released(NetworkTest):
         shift.write_bytes(struct.pack("q", round((ended["time"] - time.time()) * 1e9)))
         preloaded = {"LD_PRELOAD": str(PROGRAMS / "libdriftway_clock_shift.so"), "CLOCK_SHIFT_FILE": str(shift)}
         self.back_then = os.environ | preloaded
+
+    def unpack(self, fixture, *members):
+        run("tar", "-C", self.folder, "--no-same-owner", "-xf", ROOT / "tests/released" / fixture, *members)
+
+    def move_clock(self, seconds):
+        (shift,) = struct.unpack("q", (self.folder / "clock").read_bytes())
+        (self.folder / "clock").write_bytes(struct.pack("q", shift + seconds * 10**9))
 
     def recompute(self, home, *options):
         return run(PROGRAM, "recompute", "--genesis", self.genesis, "--data", home / "data", *options)
@@ -70,10 +79,13 @@ class Released(NetworkTest):
         self.assertEqual(run(PROGRAM, "recompute", *exported), summaries[self.last - 3])
         return verdict
 
-    def start(self, home, *flags, program=PROGRAM):
-        node = subprocess.Popen([program, "node", "--config", home / "node.toml", *flags], env=self.back_then)
+    def start(self, home, *flags, program=PROGRAM, **options):
+        node = subprocess.Popen(
+            [program, "node", "--config", home / "node.toml", *flags], env=self.back_then, **options
+        )
         self.addCleanup(node.wait)
         self.addCleanup(node.kill)
+        return node
 
     def await_verdict(self, epoch, since=None):
         latest = [f"{each}/v1/epochs/latest" for each in self.urls]
@@ -213,6 +225,20 @@ class UpgradedTest(Released):
         self.assertTrue((self.folder / "summaries.txt").read_text().endswith(replayed.stdout or "no summary"))
         self.assertEqual(replayed.stderr.count("checked epoch"), self.last + 1)
 
+    @needs_the_release
+    def test_a_store_of_version_1_reaches_version_4_with_the_release_among_nodes_of_this_build(self):
+        straggler = self.homes[3]
+        shutil.rmtree(straggler / "data")
+        self.unpack("rule1.tar.xz", "./node-3/data")
+        for home in self.homes[:3]:
+            self.start(home, "--moved")
+        old = self.start(straggler, "--moved", program=RELEASED)
+        promise(until(lambda: self.get(f"{self.urls[3]}/v1/status").get("rules") == 4), "it did not catch up")
+        old.terminate()
+        old.wait()
+        self.start(straggler)
+        self.await_verdict(self.last + 2, since=self.last + 2)
+
     def test_old_epochs_are_served_as_stored_and_explained_as_the_release_did(self):
         url = self.urls[0]
         self.start(self.homes[0], "--moved")
@@ -242,6 +268,17 @@ class Rule3Test(Released):
     def test_a_node_of_version_3_names_the_upgrade_step(self):
         self.check_node_names_the_upgrade_step()
 
+    @needs_the_release
+    def test_a_peer_that_shows_an_old_state_cannot_stop_a_new_node(self):
+        self.move_clock(3600)
+        self.start(self.homes[0], "--moved", program=RELEASED)
+        home, log = self.newcomer(), self.folder / "log"
+        node = self.start(home, "--new", stderr=self.enterContext(log.open("w")))
+        promise(until(lambda: "the network has version 3" in log.read_text()), "it does not say what it found")
+        status = self.get(f"{self.urls[-1]}/v1/status")
+        promise(node.poll() is None and status["epoch"] == 0 and not status["caught_up"], "it stopped or skipped")
+        self.assertIn(UPGRADE_STEP, attempt(PROGRAM, "status", "--config", home / "node.toml").stderr)
+
     def test_a_study_of_version_3_keeps_its_standing(self):
         self.check_standing_is_kept(self.judge_study())
 
@@ -270,24 +307,21 @@ class Rule1Test(Released):
 
     def test_no_store_is_made_for_a_network_that_is_too_young_to_have_upgraded(self):
         home = self.newcomer()
-        launch = self.back_then | {"CLOCK_SHIFT_FILE": str(self.folder / "launch")}
-        (shift,) = struct.unpack("q", (self.folder / "clock").read_bytes())
-        (self.folder / "launch").write_bytes(struct.pack("q", shift - 3600 * 10**9))
+        self.move_clock(-3600)
         self.assertIn(
-            UPGRADE_STEP, attempt(PROGRAM, "node", "--config", home / "node.toml", "--new", env=launch).stderr
+            UPGRADE_STEP, attempt(PROGRAM, "node", "--config", home / "node.toml", "--new", env=self.back_then).stderr
         )
         self.assertFalse((home / "data/log.sqlite").exists())
 
-    @unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs a build of the last release")
+    @needs_the_release
     def test_the_last_release_goes_on_from_the_folders_that_this_build_refused(self):
-        released = Path(os.environ["RELEASED_PROGRAMS"]).resolve() / "driftway-audit"
         self.check_node_names_the_upgrade_step()
         for home in self.homes:
-            self.start(home, "--moved", program=released)
+            self.start(home, "--moved", program=RELEASED)
         home = self.newcomer()
         stopped = attempt(PROGRAM, "node", "--config", home / "node.toml", "--new", env=self.back_then)
         promise(stopped.returncode == 1 and UPGRADE_STEP in stopped.stderr, "a new node did not stop")
-        self.start(home, program=released)
+        self.start(home, program=RELEASED)
         self.await_verdict(self.last + 2, since=self.last + 2)
 
     def test_a_study_keeps_its_standing_and_is_told_of_the_new_rule(self):

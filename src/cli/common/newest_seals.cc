@@ -14,8 +14,8 @@ constexpr std::size_t kLargestSealFileBytes = 4 << 20;  // A page of the largest
 
 class SealSearch {
  public:
-  SealSearch(const Egress& egress, std::string source, Term trusted, const SealFormat& format)
-      : format_(format), term_(std::move(trusted)), found_{std::move(source)}, transfer_(egress, kSealSourcePatience) {}
+  SealSearch(const Egress& egress, std::string source, Term trusted)
+      : term_(std::move(trusted)), found_{std::move(source)}, transfer_(egress, kSealSourcePatience) {}
 
   // What a source has proven stands, whatever it does afterwards.
   NewestSeal run() && {
@@ -62,24 +62,34 @@ class SealSearch {
   }
 
   void follow_page(const std::string& path) {
-    if (const auto page = get(path))
-      format_.follow(term_, bytes_of(*page), std::bind_front(&NewestSeal::note, &found_));
+    const auto page = get(path);
+    if (!page) return;
+    for (const Handover& handover : decode<std::vector<Handover>>(bytes_of(*page))) {
+      if (!term_.ends_with(handover)) continue;
+      const Term outgoing = term_;
+      term_.hand_over(handover);
+      found_.note(outgoing, handover.seal.statement);
+    }
   }
 
   // Returns whether the source has that file.
   bool take_seal(const auto& epoch) {
     const auto file = get(fmt::format("/v1/epochs/{}/seal", epoch));
     if (!file) return false;
-    Reader start(bytes_of(*file));  // Which every format shares.
+    Reader start(bytes_of(*file));
     require(start.get<NetworkId>() == term_.network, "it serves another network");
     found_.serves_network = true;
     const auto sealed = start.get<Epoch>();
     if (sealed >= term_.end()) follow_handovers();  // A term has ended meanwhile.
-    if (sealed >= term_.start) found_.note(term_, format_.statement_of(term_, bytes_of(*file)));
+    if (sealed < term_.start) return true;
+    const auto seal = decode<Seal>(bytes_of(*file));
+    require(sealed < term_.end(), "its seal is of another term");
+    seal.check(term_.network, term_.committee);
+    found_.note(term_, seal.statement);
     return true;
   }
 
-  // Nodes before release 0.3.0 have no `held`, and a static mirror has only the clients' files.
+  // A static mirror has only the clients' files.
   void take_last_complete() {
     if (take_seal("held") || take_seal("latest")) return;
     const auto file = get("/v1/epochs/latest/refresh/1");
@@ -108,7 +118,6 @@ class SealSearch {
     found_.decided = decision.header;
   }
 
-  SealFormat format_;
   Term term_;
   NewestSeal found_;
   HttpTransfer transfer_;
@@ -123,11 +132,10 @@ void NewestSeal::note(const Term& signers, const Statement& checked) {
   committee = committee_hash(signers.committee);
 }
 
-std::vector<NewestSeal> newest_seals(const Egress& egress, std::span<const std::string> sources, const Term& trusted,
-                                     const SealFormat& format) {
+std::vector<NewestSeal> newest_seals(const Egress& egress, std::span<const std::string> sources, const Term& trusted) {
   std::vector<NewestSeal> found(sources.size());
   in_parallel(sources.size(), kMostSealSearchesAtOnce,
-              [&](std::size_t each) { found[each] = SealSearch(egress, sources[each], trusted, format).run(); });
+              [&](std::size_t each) { found[each] = SealSearch(egress, sources[each], trusted).run(); });
   return found;
 }
 

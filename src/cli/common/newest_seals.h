@@ -3,7 +3,7 @@
 #pragma once
 
 #include "http/client/egress.h"
-#include "protocol/seal_format.h"
+#include "log/term.h"
 
 namespace driftway {
 
@@ -24,7 +24,6 @@ struct NewestSeal {
 };
 
 // Asks all of the sources, side by side, for at most a minute each. It believes only what follows from `trusted`.
-std::vector<NewestSeal> newest_seals(const Egress& egress, std::span<const std::string> sources, const Term& trusted,
-                                     const SealFormat& format = SealFormat::of<Handover>());
+std::vector<NewestSeal> newest_seals(const Egress& egress, std::span<const std::string> sources, const Term& trusted);
 
 }  // namespace driftway

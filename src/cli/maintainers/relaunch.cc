@@ -91,7 +91,7 @@ SalvagedNetwork salvage_folders(const RelaunchOptions& options, const Directory&
   SalvageOptions terms{.directory = &directory, .tell = [](const std::string& line) { tell("{}", line); }};
   if (options.accept_loss_from) terms.accept_loss_from = Epoch{*options.accept_loss_from};
   if (options.accept_loss_through) terms.accept_loss_through = Epoch{*options.accept_loss_through};
-  terms.survey = std::bind_front(survey_network, options.survey, SealFormat::of<Handover>(), std::cref(directory));
+  terms.survey = std::bind_front(survey_network, options.survey, std::cref(directory));
   return with_ending(network->genesis, salvage(network, folders, terms), stores, *network);
 }
 

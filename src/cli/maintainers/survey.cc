@@ -96,8 +96,8 @@ void note_peers(const std::map<std::string, KeysByPeerEndpoint>& nodes, const Te
 
 }  // namespace
 
-OutsideEvidence survey_network(const SurveyOptions& options, const SealFormat& format, const Directory& directory,
-                               const Term& term, const std::vector<Entry>& relays) {
+OutsideEvidence survey_network(const SurveyOptions& options, const Directory& directory, const Term& term,
+                               const std::vector<Entry>& relays) {
   OutsideEvidence survey;
   note_clients(options, term.network, survey);
   std::map<std::string, KeysByPeerEndpoint> nodes = nodes_to_survey(relays, directory);
@@ -111,7 +111,7 @@ OutsideEvidence survey_network(const SurveyOptions& options, const SealFormat& f
 
   std::size_t answers = 0;
   KeysByPeerEndpoint serving;
-  for (const NewestSeal& found : newest_seals(egress, sources, term, format)) {
+  for (const NewestSeal& found : newest_seals(egress, sources, term)) {
     const std::string name = Url(found.source).shown();
     note_final_blocks(found, name, survey);
     for (const auto& [endpoint, keys] : nodes.at(found.source)) {

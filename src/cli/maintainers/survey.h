@@ -3,7 +3,6 @@
 
 #include <filesystem>
 
-#include "protocol/seal_format.h"
 #include "protocol/survivors.h"
 
 namespace driftway {
@@ -14,7 +13,7 @@ struct SurveyOptions {
 };
 
 // `term` and `relays` are the newest that the folders hold.
-OutsideEvidence survey_network(const SurveyOptions& options, const SealFormat& format, const Directory& directory,
-                               const Term& term, const std::vector<Entry>& relays);
+OutsideEvidence survey_network(const SurveyOptions& options, const Directory& directory, const Term& term,
+                               const std::vector<Entry>& relays);
 
 }  // namespace driftway
