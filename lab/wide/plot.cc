@@ -25,6 +25,11 @@ Target scout_town(const Scheme& scheme, SiteIndex town, std::span<const SiteInde
   for (const SiteIndex host : hosts) {
     target.hosts.push_back(internet.machine_at(host, scheme.picks_its_host ? Line::kPicked : Line::kHosted, draws));
   }
+  for (int tries = 0; scheme.aside_from_host && !hosts.empty() && tries < 12; ++tries) {
+    const auto from_host = [&](Position claimed) { return distance(claimed, terrain.place(hosts.front()).position); };
+    target.aside =
+        std::ranges::max(target.aside, set_aside(terrain.place(town), scheme.aside_km, draws), {}, from_host);
+  }
   if (scheme.outposts > 0 && !hosts.empty()) target.outposts = scout.outposts_for(scheme, town, hosts.front(), draws);
   for (SiteIndex site = 0; site < terrain.size(); ++site) {
     if (site == town || terrain.km(town, site) < scheme.escorts_km) target.escort_sites.push_back(site);
@@ -92,7 +97,9 @@ bool moves(Start start) { return start == Start::kMove || start == Start::kShutt
 }  // namespace
 
 Plot::Plot(const Plan& plan, Stage& stage, Draws& draws)
-    : claimed_(stage.internet.terrain().size()), shuttle_epochs_(draws.from_to(1, 3)) {
+    : claimed_(stage.internet.terrain().size()),
+      epochs_away_(draws.from_to(1, 6)),
+      epochs_back_(draws.one_of({1, 1, 2, 3})) {
   const auto colluders = static_cast<double>(std::ranges::count_if(stage.cast, &Actor::colludes));
   if (colluders == 0) return;
   stage.squads.front().circle = plan.idle_ones_help ? 0 : UINT32_MAX;
@@ -137,6 +144,7 @@ void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t be
     const Line line = draws.chance(homes) ? Line::kHome : is_picked ? Line::kPicked : Line::kHosted;
     Part part{.start = scheme.start,
               .face = scheme.shares_a_face && site == town ? target.face : internet.machine_at(site, line, draws)};
+    part.face.line_ms += scheme.own_line_ms * draws.between(0.8, 1.2);
     part.claim = part.face.place;
     if (lies && site == town && scheme.aside_km > 0) part.claim.position = target.aside;
     part.claim.position = nudged(part.claim, scheme.scatter_km / 111, draws);
@@ -196,7 +204,8 @@ void Plot::direct(Stage& stage, const std::vector<bool>& verified, Draws& draws)
         (verified.empty() ? draws.chance(0.5) : !verified[relay])) {
       actor.renew();
     }
-    const bool is_back = part.start == Start::kShuttle && (stage.epoch - actor.begins) / shuttle_epochs_ % 2 == 1;
+    const bool is_back =
+        part.start == Start::kShuttle && (stage.epoch - actor.begins) % (epochs_away_ + epochs_back_) >= epochs_away_;
     actor.lies = !actor.hosts.empty() && !is_back;
     actor.body = actor.lies ? actor.hosts.front() : actor.face;
   }

@@ -30,7 +30,8 @@ class Plot {
 
   std::vector<Part> parts_;  // Of the first relays of the cast.
   Region claimed_;
-  std::uint32_t shuttle_epochs_;
+  std::uint32_t epochs_away_;  // Of those who shuttle, as is the next.
+  std::uint32_t epochs_back_;
 };
 
 }  // namespace driftway::wide

@@ -153,7 +153,7 @@ struct PlotKind {
 
 using When = PlotKind::When;
 
-constexpr std::array<PlotKind, 22> kPlotKinds{{
+constexpr std::array<PlotKind, 23> kPlotKinds{{
     {"calm", 6, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
@@ -287,12 +287,30 @@ constexpr std::array<PlotKind, 22> kPlotKinds{{
                                 .by_both_ends = draws.chance(0.6),
                                 .honest = draws.one_of({0.0, 0.0, 0.3, 1.0})};
      }},
-    {"quick-hosts", 4, When::kAny,
+    {"moving-homes", 6, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       pose_as_scattered_lines(plan, scheme, draws);
+       plan.active = draws.log_between(0.015, 1);
+       plan.begins = std::max(plan.begins, 2U);
+       plan.lasts = draws.from_to(4, 12);
+       scheme.own_line_ms = draws.between(5, 14);
+       scheme.start = draws.one_of({Start::kMove, Start::kMove, Start::kShuttle, Start::kVisit});
+       scheme.rehearsal = draws.one_of({Rehearsal::kNone, Rehearsal::kNone, Rehearsal::kNone, Rehearsal::kByDegrees});
+     }},
+    {"quick-hosts", 7, When::kAny,
      [](Plan& plan, Scheme& scheme, Draws& draws) {
        pose_as_scattered_lines(plan, scheme, draws);
        scheme.aim = Aim::kQuicklyReached;
        scheme.hosting = Hosting::kQuickest;
-       scheme.cover = draws.one_of({0.7, 0.9, 0.97, 1.0});
+       scheme.cover = draws.one_of({0.0, 0.7, 0.9, 0.97, 1.0, 1.0});
+       scheme.towns = draws.one_of({3U, 20U, 400U});
+       scheme.aside_km = draws.sometimes(0.5, 20, 170);
+       scheme.aside_from_host = true;
+       scheme.least_lie_km = 1020 - 0.85 * scheme.aside_km;
+       if (draws.chance(0.35)) {
+         plan.active = 1;
+         plan.lasts = draws.from_to(3, 6);
+       }
      }},
     {"few-liars", 4, When::kAny,
      [](Plan& plan, Scheme& scheme, Draws& draws) {

@@ -42,9 +42,10 @@ struct Scheme {
 
   Aim aim = Aim::kBusy;
   std::uint32_t towns = 1;
-  double aside_km = 0;    // It claims a point so far from each.
-  double scatter_km = 0;  // Each claim differs by up to so much.
-  double outposts = 0;    // The share of the liars who claim the places around the town, to prove it and each other.
+  double aside_km = 0;           // It claims a point so far from each.
+  bool aside_from_host = false;  // Away from its host, which can then be nearer to the town.
+  double scatter_km = 0;         // Each claim differs by up to so much.
+  double outposts = 0;  // The share of the liars who claim the places around the town, to prove it and each other.
   double outposts_km = 0;
   bool outposts_lead_to_host = false;  // They are a chain of smaller lies.
 
@@ -57,8 +58,9 @@ struct Scheme {
 
   bool blends_in = false;  // It imitates the mix of lines that the honest have, and not the best.
   bool shares_a_face = false;
-  double homes = 0;       // The share who imitate a home line.
-  double feigned_ms = 0;  // The median of a line that all feign.
+  double homes = 0;        // The share who imitate a home line.
+  double own_line_ms = 0;  // What it imitates, or had before it moved, has a line of about so much more.
+  double feigned_ms = 0;   // The median of a line that all feign.
   double line_spread = 0;
   double cover = 0;  // They feign a line that hides their lateness from this share of the honest.
 
