@@ -43,6 +43,8 @@ export interface Relay extends Place {
   status: Status;
   reason: string;
   basis: Basis;
+  /** To a client who asks for the country that it claims. Null if the node cannot tell. */
+  offered: boolean | null;
 }
 export interface Verdict extends VerdictId {
   complete: boolean;
@@ -111,6 +113,7 @@ export interface Explanation extends VerdictId {
   advice: string[];
   finding: Finding | null;
   at_address: Finding[];
+  offered: boolean | null;
   has_proof: boolean;
   witnesses: Witness[];
   rivals: Rival[];
@@ -213,12 +216,12 @@ export async function get<Answer>(path: string, { isWanted = (): boolean => true
 }
 
 export async function getVerdict(epoch: string): Promise<Verdict> {
-  type Row = [string, string, string, number, number, Status, string, number, Basis];
+  type Row = [string, string, string, number, number, Status, string, number, Basis, boolean | null];
   const answer = await get<Omit<Verdict, "relays"> & { relays: Row[] }>(
     `v1/epochs/${encodeURIComponent(epoch)}/overview`,
   );
-  const relays = answer.relays.map(([id, address, country, lat, lon, status, reason, , basis]) => {
-    return { id, address, country, lat, lon, status, reason, basis };
+  const relays = answer.relays.map(([id, address, country, lat, lon, status, reason, , basis, offered]) => {
+    return { id, address, country, lat, lon, status, reason, basis, offered };
   });
   return { ...answer, relays };
 }

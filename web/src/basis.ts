@@ -25,6 +25,9 @@ export function basisOf({ status, reason, basis }: Judged): string {
 export const gradeOf = (relay: Judged): Grade =>
   relay.status === "verified" && !["proven", "other places"].includes(basisOf(relay)) ? "vouched" : relay.status;
 
+export const isPassedOver = ({ status, offered }: Pick<Relay, "status" | "offered">): boolean =>
+  status === "verified" && offered === false;
+
 export function statusBadge(relay: Judged): HTMLElement {
   const made = badge(gradeOf(relay), relay.status);
   made.title = GRADE_NAMES[gradeOf(relay)];

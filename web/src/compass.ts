@@ -9,16 +9,13 @@ import { witnessLegend, witnessMarks } from "./witness-marks";
 
 const LEAST_REACH_KM = 2050;
 const MOST_REACH_KM = 19_900;
-const WIDEST_ESTIMATE_KM = 10_000; // As in src/explain/words.cc.
 const DETAILED_WITHIN_KM = 3000;
 
 export const claimOf = (finding: Finding): Place => ({ lat: finding.claimed_lat, lon: finding.claimed_lon });
 
-/** Nothing where the estimate is so wide that its centre means nothing. */
+/** The node gives none where it would be too wide to be a place. */
 export function estimateOf({ lat, lon, radius_km }: Finding): (Place & { km: number }) | undefined {
-  return lat === null || lon === null || radius_km === null || radius_km > WIDEST_ESTIMATE_KM
-    ? undefined
-    : { lat, lon, km: radius_km };
+  return lat === null || lon === null || radius_km === null ? undefined : { lat, lon, km: radius_km };
 }
 
 function reachOf(finding: Finding): number {

@@ -1,5 +1,5 @@
 import type { Relay } from "./api";
-import { basisOf, gradeOf, GRADES, statusBadge } from "./basis";
+import { basisOf, gradeOf, GRADES, isPassedOver, statusBadge } from "./basis";
 import { type Counts, countsOf, gradesOf, grouped } from "./clusters";
 import { button, html, svg } from "./dom";
 import { countryName, percent, whole } from "./format";
@@ -9,6 +9,7 @@ export interface CountryRow extends Counts {
   code: string;
   relays: number;
   proved: number; // Verified by other places.
+  passedOver: number;
 }
 
 export function countryRows(relays: Relay[]): CountryRow[] {
@@ -16,11 +17,12 @@ export function countryRows(relays: Relay[]): CountryRow[] {
     code: group[0].country,
     relays: group.length,
     proved: gradesOf(group).verified,
+    passedOver: group.filter(isPassedOver).length,
     ...countsOf(group),
   }));
 }
 
-function meter({ relays, verified, proved }: CountryRow): HTMLElement {
+function meter({ relays, verified, proved, passedOver }: CountryRow): HTMLElement {
   const share = verified / relays;
   const bar = svg(
     "svg",
@@ -33,6 +35,7 @@ function meter({ relays, verified, proved }: CountryRow): HTMLElement {
     {},
     bar,
     html("span", { class: 2 * proved < verified ? "share vouched" : "share" }, percent(share)),
+    ...(passedOver === 0 ? [] : [html("div", { class: "quiet" }, `${whole(passedOver)} not offered`)]),
   );
 }
 
@@ -63,12 +66,19 @@ export function countryTable(choose: (code: string) => void): Table<CountryRow> 
   );
 }
 
+const statusCell = (relay: Relay): HTMLElement =>
+  html("div", {}, statusBadge(relay), ...(isPassedOver(relay) ? [html("div", { class: "quiet" }, "not offered")] : []));
+
 export function relayTable(link: (relay: Relay) => HTMLElement): Table<Relay> {
   return new Table<Relay>(
     [
       { title: "Relay", key: ({ id }) => id, cell: link },
       { title: "Claim", key: ({ country }) => countryName(country) },
-      { title: "Status", key: (relay) => GRADES.indexOf(gradeOf(relay)), cell: statusBadge },
+      {
+        title: "Status",
+        key: (relay) => 2 * GRADES.indexOf(gradeOf(relay)) + Number(isPassedOver(relay)),
+        cell: statusCell,
+      },
       { title: "Reason", style: "wide", key: ({ reason }) => reason },
       { title: "Basis", style: "wide", key: basisOf },
     ],

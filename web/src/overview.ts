@@ -1,6 +1,7 @@
 // The front page: one verdict as figures, a map and two tables, which one filter narrows.
 import { AlarmNotice } from "./alarms-view";
 import { STATUSES, type Verdict } from "./api";
+import { isPassedOver } from "./basis";
 import { countsOf } from "./clusters";
 import { button, card, html, noteFocus, setText } from "./dom";
 import { currentFilter, describePlaces, type Filter, filtered, filterProblems, placesOf } from "./filter";
@@ -19,9 +20,11 @@ function headlines(verdict?: Verdict): [string, string] {
   if (!verdict.complete) {
     return [`Epoch ${verdict.epoch} has no verdict`, `It ${closed}, with too few measurements to judge any relay.`];
   }
+  const passedOver = verdict.relays.filter(isPassedOver).length;
   return [
     `${whole(countsOf(verdict.relays).verified)} of ${counted(verdict.relays.length, "relay")} verified`,
-    `In epoch ${verdict.epoch}, which ${closed}. Driftway's directory listed ${whole(verdict.directory_size)}.`,
+    `In epoch ${verdict.epoch}, which ${closed}. Driftway has ${counted(verdict.directory_size, "relay")}.` +
+      (passedOver === 0 ? "" : ` Clients who ask for a country are not offered ${whole(passedOver)} of the verified.`),
   ];
 }
 

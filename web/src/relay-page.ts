@@ -1,6 +1,6 @@
 // One relay: the node's explanation, laid out. The sentences are those that `driftway-audit explain` prints.
 import type { Explanation, Finding } from "./api";
-import { GRADE_NAMES, gradeOf, statusBadge } from "./basis";
+import { GRADE_NAMES, gradeOf, isPassedOver, statusBadge } from "./basis";
 import { claimOf, compass, estimateOf } from "./compass";
 import { card, html } from "./dom";
 import { coordinates, counted, countryName, percent, utc, whole } from "./format";
@@ -137,6 +137,9 @@ export function relayPage(explanation: Explanation, back: string): HTMLElement[]
     "p",
     { class: "quiet" },
     finding ? statusBadge(finding) : "No finding",
+    finding && isPassedOver({ ...finding, offered: explanation.offered })
+      ? html("strong", {}, ", but not offered")
+      : "",
     `${finding ? ` (${finding.reason})` : ""} in epoch ${explanation.epoch}, which closed at ${utc(explanation.closed_at_ms)}`,
   );
   const intro = relayIntro(id, back, heading, html("p", { class: "answer" }, answer));

@@ -1,5 +1,6 @@
 // What the words in the search box mean.
 import { type Relay, STATUSES } from "./api";
+import { isPassedOver } from "./basis";
 import { countriesLike, countryCalled, plain } from "./countries";
 import { countryName } from "./format";
 
@@ -21,7 +22,12 @@ function addressIn(words: string): string | undefined {
 }
 
 const addressesOf = (relay: Relay): string[] => relay.address.split(" ");
-const termsOf = ({ status, reason, basis }: Relay): string[] => [status, reason, basis ?? ""];
+const termsOf = (relay: Relay): string[] => [
+  relay.status,
+  relay.reason,
+  relay.basis ?? "",
+  isPassedOver(relay) ? "not offered" : "",
+];
 
 /**
  * A whole address, country or term of the verdict finds just that, and the relay with that very id. So EST is not in

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page, Route } from "playwright-core";
-import { drawn, newerVerdict, openOverview, PAGE, relays, visit } from "./browser";
+import { amend, drawn, newerVerdict, openOverview, PAGE, relays, visit } from "./browser";
 import { openWith, row } from "./world";
 
 const FAILURES: [name: string, answer: (route: Route) => unknown, alarm: string][] = [
@@ -117,7 +117,7 @@ async function evidence(page: Page): Promise<void> {
   await page.route("**/explanation?*", async (route) => {
     if (refusals-- > 0) return route.fulfill({ status: 429, json: { error: { cause: "it is busy" } } });
     const real = (await (await route.fetch()).json()) as { finding: object; witnesses: object[]; history: object[] };
-    const finding = { ...real.finding, status: "verified", ...proof, radius_km: 19_117 };
+    const finding = { ...real.finding, status: "verified", ...proof, lat: null, lon: null, radius_km: null };
     const witnesses = [{ ...real.witnesses[0], asked: true, rtt_ms: 1.5, own_rtt_ms: 25 }];
     const history = [1, 4].map((epoch) => ({ ...real.history[0], epoch }));
     return route.fulfill({ json: { ...real, finding, witnesses, history, has_proof: false } });
@@ -125,11 +125,24 @@ async function evidence(page: Page): Promise<void> {
   await page.goto(`${PAGE}#/?relay=ada`);
   await page.getByRole("row", { name: /1.5 ms 25.0 ms/ }).waitFor();
   await page.getByText("2 epochs with no finding").waitFor();
-  assert.doesNotMatch(await page.locator(".facts").innerText(), /19,117|not verified|Within/);
+  assert.doesNotMatch(await page.locator(".facts").innerText(), /±|not verified|Within/);
   proof = { reason: "supported", within_km: 1000, margin: 1 }; // As rule version 1 gave a relay that nobody backed.
   await page.reload();
   await page.getByText("2 epochs with no finding").waitFor();
   assert.doesNotMatch(await page.locator(".facts").innerText(), /Within|have to lie/);
+}
+
+async function offers(page: Page): Promise<void> {
+  const unknown = row("cy", "IS", 64, -22, { offered: null });
+  await openWith(page, [row("ada", "DE", 50, 8, { offered: false }), row("ben", "DE", 50, 8), unknown]);
+  await page.getByText("are not offered 1 of the verified").waitFor();
+  await page.getByRole("row", { name: /^Germany 2 100% 1 not offered/ }).waitFor();
+  await page.getByRole("row", { name: /^Iceland 1 100% 1 0 0$/ }).waitFor();
+  await page.getByRole("searchbox").fill("not offered");
+  await page.getByRole("row", { name: /^ada Germany verified not offered/ }).waitFor();
+  await amend(page, "**/explanation?*", () => ({ offered: false }));
+  await relays(page).click();
+  await page.locator(".relay.intro").getByText("but not offered").waitFor();
 }
 
 async function marks(page: Page): Promise<void> {
@@ -161,6 +174,7 @@ export async function testChanges(): Promise<void> {
   await test("a country is found by its other names, and counted whole", () => visit({}, countries));
   await test("what is shown is dated, and dropped with its network", () => visit({}, dates));
   await test("rationed evidence comes with both reports, its gaps and no vast estimate", () => visit({}, evidence));
+  await test("a verified relay that clients are not offered is shown and counted so", () => visit({}, offers));
   await test("a mark lists its own relays", () => visit({}, marks));
   await test("time passes", { concurrency: true }, async (parent) => {
     await Promise.all([

@@ -6,11 +6,13 @@ interface Made {
   reason?: string;
   basis?: string | null;
   address?: string;
+  offered?: boolean | null;
 }
 
 export function row(id: string, country: string, lat: number, lon: number, made: Made = {}): unknown[] {
   const { status = "verified", reason = "supported", basis = "other-places", address = "192.0.2.1" } = made;
-  return [id, address, country, lat, lon, status, reason, 1, basis];
+  const { offered = status === "verified" } = made;
+  return [id, address, country, lat, lon, status, reason, 1, basis, offered];
 }
 
 /** Opens the overview with these relays in place of the verdict's. */
