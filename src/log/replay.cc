@@ -1,12 +1,38 @@
 #include "log/replay.h"
 
+#include <map>
+
 namespace driftway {
 namespace {
+
+// A running node may drop even the epoch that is asked for, while the earlier ones are checked. So that is read first.
+class WithEpochInHand final : public Archive {
+ public:
+  WithEpochInHand(const Archive& archive, Epoch epoch) : archive_(archive) {
+    for (const Table table : {Table::kState, Table::kBlock, Table::kOpenings})
+      in_hand_[{table, epoch}] = archive.get({table, epoch});
+  }
+
+  std::optional<Bytes> get(const Key& key) const override {
+    const auto found = in_hand_.find(key);
+    return found != in_hand_.end() ? found->second : archive_.get(key);
+  }
+
+ private:
+  const Archive& archive_;
+  std::map<Key, std::optional<Bytes>> in_hand_;
+};
 
 Epoch start_of_unbroken_run(const Archive& archive, Epoch last) {
   Epoch start = last;
   while (start != Epoch{0} && archive.get({Table::kOpenings, start - 1})) start = start - 1;
   return start;
+}
+
+// Each is asked for, since a node's cache may go on serving some of what the node has dropped.
+bool is_still_kept(const Archive& archive, Epoch epoch) {
+  return archive.get({Table::kOpenings, epoch}) && archive.get({Table::kBlock, epoch}) &&
+         (epoch == Epoch{0} || archive.get({Table::kState, epoch}));
 }
 
 State oldest_usable_state(const Network& network, const Archive& archive, Epoch start, Epoch epoch) {
@@ -63,9 +89,10 @@ Outcome replay(const Context& context, Record record) {
   return outcome;
 }
 
-Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,
+Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& source, Epoch epoch,
                   const std::function<void(const Outcome&)>& progress) {
-  archive.load_required<Seal>(Table::kSeal, epoch, "seal");
+  source.load_required<Seal>(Table::kSeal, epoch, "seal");
+  const WithEpochInHand archive(source, epoch);
   // A running node drops its oldest epochs meanwhile, perhaps faster than they are checked here.
   for (Epoch reached = start_of_unbroken_run(archive, epoch);;) {
     try {
@@ -77,7 +104,7 @@ Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& 
     } catch (const Invalid&) {
       throw;
     } catch (const Error&) {
-      if (reached >= epoch || archive.get({Table::kOpenings, reached})) throw;
+      if (reached >= epoch || is_still_kept(archive, reached)) throw;
       reached = std::max(reached + 1, start_of_unbroken_run(archive, epoch));
     }
   }

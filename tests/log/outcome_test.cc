@@ -178,11 +178,26 @@ TEST_F(RecomputeTest, GoesOnAtWhicheverReadTheNodeDropsItsOldestEpochs) {
   }
 }
 
+TEST_F(RecomputeTest, GoesOnThoughTheNodeDropsTheVeryEpochMeanwhile) {
+  prune_before(2);
+  EXPECT_EQ(recompute(chain.network, chain.archive, {5}, [&](const Outcome&) { prune_before(6); }).verdict,
+            last.verdict);
+}
+
 TEST_F(RecomputeTest, NoticesARemovedReport) {
   Block block = chain.archive.load<Block>(Table::kBlock, {3}).value();
   block.body[Section::kReports].pop_back();
   chain.archive.values[{Table::kBlock, {3}}] = encode(block);
   EXPECT_THAT([&] { recompute_last(); }, ThrowsMessage<Invalid>(HasSubstr("epoch 3")));
+}
+
+TEST_F(RecomputeTest, GoesOnThoughACacheStillServesTheOpeningsOfDroppedEpochs) {
+  const auto drop = [&](const Outcome&) {
+    for (std::uint32_t old = 0; old < 4; ++old) {
+      for (const Table table : {Table::kBlock, Table::kState}) chain.archive.values.erase({table, {old}});
+    }
+  };
+  EXPECT_EQ(recompute(chain.network, chain.archive, {5}, drop).verdict, last.verdict);
 }
 
 TEST_F(RecomputeTest, NoticesAnAlteredStartingState) {
