@@ -185,3 +185,22 @@ With that, the bound on flapping went from 0.312 to 0.327%. It had been 0.34% be
 | `faults.fleet.one_message_names_a_dead_machines_relays_and_one_its_return` | It [kills between two probings](bugs/fleet-test-killed-in-the-first-round.md). | Right, though it no longer covers a kill during one. |
 | `faults.relaunch`, a client with a named state | It follows the new behaviour. | As strict |
 | `faults.tor.a_follower_behind_the_tor_that_it_restricts_recovers_and_lets_nobody_else_out` | It failed once on an unlisted exit. It took the last hop of any circuit for an exit, also of one that was half built, and now takes only built ones. The failed run kept no circuits, so that cause is not shown. | Sound, and as strict. A real leak is less likely, but is not ruled out. |
+
+## When Tor's list moved into its memory
+
+[The design](owned-tor.md) changed what `fetch` promises. No second model has judged these yet.
+
+| Tests | Change |
+|---|---|
+| 14 of `faults.choice`, on keepers, their claims and their hooks | Deleted with the keeper. `faults.tor.no_list_outlives_…` and `faults.choice.a_single_run_leaves_no_process_…` test what replaces it. |
+| Two of `faults.choice`, in which a malformed command line withdraws a file | Deleted. It now changes no file, which one test demands. |
+| `faults.choice.a_torrc_keeps_its_own_vanguards_through_a_refusal` | Replaced by a test that the secret lasts, and is private. |
+| `faults.choice`, on single runs that fail | They write CSV or JSON, where they wrote ids or a torrc. Those on followed torrcs read the first line, since the rest is always closed. |
+| Two of `faults.proxies`, on the gate | Deleted with it. A proxy at `[::1]` or a Unix socket is no longer refused. One over HTTP, or with a user name, is. |
+| `faults.tor.each_hop_…` | It has followers beside printed torrcs. For those it also checks third hops and open streams. A printed torrc may now have conflux, and is not reloaded. The list is a third of the routers. |
+| `faults.tor.no_third_hop_…` | It passes. It has 20 streams for 100, but also fails on any spare circuit. |
+| `faults.tor.a_follower_behind_…` | Strangers' streams are held, not turned away. It ends them before the next list, which would rightly carry them. |
+| `TorChoice`, with no consensus | They expect addresses for fingerprints. |
+
+These parts were each taken out in turn, and a test then failed: ownership, the timer, the child of process 1, the closing of circuits, the reload that reads no file, no spare circuits, the first circuit, the undoing of `SAVECONF`,
+the holding and the closing of strangers' streams, both limits on IPv6, the refusal in a replaced file, and the check of the secret's mode. Two of those tests first had to be made stricter.

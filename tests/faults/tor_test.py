@@ -151,13 +151,14 @@ class TorTest(MirrorsTest):
         side_by_side(lambda name: tors[name][0].reach("127.0.0.1", self.port, ""), tors)
 
         edited = tors["edited"][0]
-        for command in ["SIGNAL RELOAD"] * 4 + [f"SETCONF ExitNodes={'A' * 40}"]:
+        for command in ("SIGNAL RELOAD", f"SETCONF ExitNodes={'A' * 40}", *["SIGNAL HALT"] * 4):
             listed = self.await_list(edited)
             edited.ask(command)
+            if command == "SIGNAL HALT":
+                edited.process.wait(60)
+                edited.start()
             need(lambda listed=listed: self.await_list(edited) >= listed, "the list again")
-            need(
-                lambda: "info=1" in edited.ask("GETINFO status/enough-dir-info"), "paths before Tor's next consensus", 5
-            )
+            need(lambda: "info=1" in edited.ask("GETINFO status/enough-dir-info"), "paths, with no new consensus", 5)
         run("sed", "-i", "1d", self.folder / "edited.conf")
 
         def befall(name):
@@ -317,6 +318,7 @@ class TorTest(MirrorsTest):
             need(lambda: tor.ask("GETINFO stream-status").count(f":{site.getsockname()[1]}") == 3, "them to wait")
             self.set_clock(5.5 * self.epoch_s)  # Only the last verdict is still valid.
             need(lambda: "0.0.0.0/0" in tor.option("ExitNodes"), "Tor's exits to return")
+            self.assertNotIn(f":{site.getsockname()[1]}", tor.ask("GETINFO stream-status"))
             leave_streams_waiting()
             time.sleep(3)
             tor.ask("SIGNAL RELOAD")
