@@ -66,6 +66,9 @@ if(DRIFTWAY_TESTS)
   include(GoogleTest)
   file(GLOB suites RELATIVE ${PROJECT_SOURCE_DIR} CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
   list(TRANSFORM suites REPLACE "/CMakeLists.txt" "")
+  if(DRIFTWAY_SANITIZE)
+    list(FILTER suites EXCLUDE REGEX "^bench/")
+  endif()
   driftway_folders(${suites})
 
   # These only compute, or have a fake clock, so a busy machine cannot fail them. All others are run on a quiet one.

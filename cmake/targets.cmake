@@ -9,7 +9,7 @@ function(driftway_library name)
 endfunction()
 
 # A test in these suites fails if it starts a thread. So TSan could find nothing in them, and its build leaves them out.
-set(threadless beacon geo lab_arena lab_churn lab_sim lab_world log protocol roster rule2 rule3)
+set(threadless attacks beacon geo lab_arena lab_churn lab_sim lab_world log protocol roster rule2 rule3)
 if(DRIFTWAY_SANITIZE STREQUAL thread)
   list(TRANSFORM threadless PREPEND tests/ OUTPUT_VARIABLE left_out)
 endif()
