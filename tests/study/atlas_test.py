@@ -84,7 +84,10 @@ class Atlas(unittest.TestCase):
                 roster = "id,country,lat,lon\n{},{},{},{}\n".format(TARGET, *claim).encode()
                 files = {"trusted": trusted, "rtts": pings, "roster": roster}
                 (row,) = self.judge(**files)
-                self.assertLess(km(truth, (row["lat"], row["lon"])), 100)
+                if (truth, claim) == (reykjavik, TOWNS[0]):  # One accuser bounds it to 3,196 km, which is no place.
+                    self.assertEqual((row["lat"], "IS" in row["countries"]), ("", True))
+                else:
+                    self.assertLess(km(truth, (row["lat"], row["lon"])), 100)
                 self.assertEqual(row["status"], "verified" if claim == truth else "rejected")
                 witnesses = json.loads(self.attempt("explain", TARGET, "--json", **files).stdout)["witnesses"]
                 self.assertEqual(sorted(int(each["id"]) for each in witnesses), list(range(len(trusted))))
