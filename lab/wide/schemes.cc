@@ -153,7 +153,7 @@ struct PlotKind {
 
 using When = PlotKind::When;
 
-constexpr std::array<PlotKind, 23> kPlotKinds{{
+constexpr std::array<PlotKind, 24> kPlotKinds{{
     {"calm", 6, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
@@ -330,6 +330,16 @@ constexpr std::array<PlotKind, 23> kPlotKinds{{
        scheme.escorts = 1;
        plan.slander = draws.one_of({Means::kStall, Means::kStall, Means::kReportSlow, Means::kReportSlow,
                                     Means::kReportQuick, Means::kReportDecoy});
+     }},
+    {"dead-keys", 3, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       plan.has_lone_towns = true;
+       plan.lasts = draws.chance(0.5) ? draws.from_to(10, 30) : draws.from_to(3, 8);
+       scheme.aim = draws.one_of({Aim::kRemoteTowns, Aim::kRemoteTowns, Aim::kWatchedTowns});
+       scheme.towns = draws.one_of({3U, 20U, 60U});
+       scheme.start = plan.begins == 0 ? Start::kAtLaunch : Start::kJoin;
+       scheme.escorts = scheme.outposts = 0;
+       scheme.conduct.naps = 1;
      }},
     {"false-silence", 3, When::kAny,
      [](Plan& plan, Scheme& scheme, Draws& draws) {

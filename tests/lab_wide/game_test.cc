@@ -63,7 +63,8 @@ TEST_P(EachPlot, ObeysPhysicsAndTheBoundOnColluders) {
     }
   }
   EXPECT_EQ(floors > 0, GetParam() != "calm");
-  EXPECT_EQ(false_claims > 0, !std::set<std::string>({"calm", "slander", "false-silence"}).contains(GetParam()));
+  EXPECT_EQ(false_claims > 0,
+            !std::set<std::string>({"calm", "slander", "dead-keys", "false-silence"}).contains(GetParam()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Wide, EachPlot, ::testing::ValuesIn(plot_names()));
