@@ -1,4 +1,5 @@
 // Honest relays that the rule refuses, because liars could bring about what they show.
+#include "frozen/locate/locate_region.h"
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
@@ -38,6 +39,15 @@ TEST(Rift, OfOneHourIsNotProlongedByLostReports) {
   EXPECT_GT(Network(network).most_verified(town, 4), 45);
   VERSION4_KNOWN_BUG("lost-reports-prolong-a-rift",
                      EXPECT_GT(network.most_verified(town, 4, reports(first_of(town, 3), anybody(), unasked)), 40));
+}
+
+// Europe's times alone show that much.
+TEST(Locate, RulesOutFarCountriesForARemoteTown) {
+  Network network(30, Network::kScattered);
+  network.run();
+  const Finding& finding = network.finding(network.in(kReykjavik));
+  EXPECT_TRUE(leaves_possible(finding.countries, kLondon.country));
+  VERSION4_KNOWN_BUG("not-in-drops-remote-countries", EXPECT_FALSE(leaves_possible(finding.countries, kTokyo.country)));
 }
 
 }  // namespace

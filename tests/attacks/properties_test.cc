@@ -179,7 +179,7 @@ TEST_P(FaultsAdmitNobody, ThatAFloodCausesByUsingUpTheWitnesses) {
 
 TEST_P(FaultsAdmitNobody, ThatEscortsFeignInTheHourWhenTheHonestGetSeats) {
   const Claim town = one_of(kRemoteTowns);
-  const Relays honest = network.founders(number(15, 25), town);
+  [[maybe_unused]] const Relays honest = network.founders(number(15, 25), town);
   network.escorts(number(50, 70), town);
   network.run(3);
   IN_VERSION4(for (const std::uint32_t relay : honest) network.subjects[relay].standing.usual_ms = UINT8_MAX);

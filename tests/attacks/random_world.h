@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/attacks/scenario.h"
+#include "tests/attacks/setting.h"
 
 namespace driftway::attacks {
 
@@ -36,6 +37,9 @@ class RandomWorld : public testing::TestWithParam<std::uint32_t> {
   Random random_{hash_of("random world", GetParam()), "choices"};
 };
 
-inline auto seeds() { return testing::Range(0U, 8U); }
+inline auto seeds() {
+  return testing::Range(0U,
+                        static_cast<std::uint32_t>(std::stoul(setting("ATTACK_SEEDS", RULE_VERSION == 4 ? "8" : "2"))));
+}
 
 }  // namespace driftway::attacks

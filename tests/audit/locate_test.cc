@@ -4,7 +4,6 @@
 #include "frozen/locate/locate_region.h"
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule4 {
 namespace {
@@ -35,14 +34,6 @@ TEST_F(Locate, FindsHonestRelaysWithShortLists) {
   }
   EXPECT_GE(network.finding(network.in(kFrankfurt)).basis, Basis::kOtherPlaces);
   EXPECT_THAT(network.finding(network.in(kReykjavik)).countries, testing::IsEmpty());
-}
-
-// Europe's times alone show that much.
-TEST_F(Locate, RulesOutFarCountriesForARemoteTown) {
-  network.run();
-  const Finding& finding = network.finding(network.in(kReykjavik));
-  EXPECT_TRUE(leaves_possible(finding.countries, kLondon.country));
-  KNOWN_BUG("not-in-drops-remote-countries", !leaves_possible(finding.countries, kTokyo.country));
 }
 
 TEST_F(Locate, DoesNotFollowAFalseClaim) {

@@ -1,0 +1,8 @@
+# Under version 5, a fault of the honest can admit liars
+
+Status: open
+
+- **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5, which only the lab runs.
+- **Cause.** The liars are then the only voices of the town. Dissent stands only if it was heard before the fault, and the fitted part remembers little.
+- **Tried.** Training on outages and slow uplinks that begin before, with and after an attack, and on liars who sleep until then.
+- **Tests.** `tests/attacks/version5/known_bugs_test.cc` lists them under this name.
