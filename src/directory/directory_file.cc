@@ -173,7 +173,7 @@ std::uint32_t network_size_in(const CsvRow& row) {
   const std::string_view cell = row.optional_text(kNetworkSizeColumn);
   if (cell.empty()) return 0;
   if (const auto size = parse_number<std::uint32_t>(cell)) return *size;
-  throw Invalid("{} is {}, which is not a plain whole number", kNetworkSizeColumn, quoted_text(cell));
+  throw Error("{} is {}, which is not a plain whole number", kNetworkSizeColumn, quoted_text(cell));
 }
 
 std::string directory_text(const Directory& directory) {

@@ -54,7 +54,8 @@ Listing listing_in(const CsvRow& row);  // Ports after the addresses are dropped
 
 // A column that any row may fill, and whose greatest number counts. Nodes of release 0.4.0 ignore it.
 inline constexpr const char* kNetworkSizeColumn = "network_size";
-std::uint32_t network_size_in(const CsvRow& row);  // 0 if it has none. Throws Invalid.
+// 0 if it has none. Throws Error and not Invalid, since to skip that row would publish a false size.
+std::uint32_t network_size_in(const CsvRow& row);
 
 std::string directory_text(const Directory& directory);
 

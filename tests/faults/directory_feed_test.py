@@ -148,6 +148,9 @@ class DirectoryFeedTest(NetworkTest):
         (self.folder / "plain.csv").write_text("".join(printed[:1] + printed[2:]))
         again = attempt(PROGRAM, "directory", "--directory", self.folder / "plain.csv")
         self.assertIn("3 of the network's 70 relays", again.stderr)
+        (self.folder / "plain.csv").write_text("".join(printed).replace(",70\n", ",7 000\n", 1))
+        again = attempt(PROGRAM, "directory", "--directory", self.folder / "plain.csv")
+        self.assertEqual((again.returncode, "line 2: network_size" in again.stderr), (1, True), again.stderr)
 
     def test_a_node_refuses_an_older_copy_and_says_when_its_own_is_stale(self):
         node = self.tor_relay()

@@ -27,6 +27,18 @@ follower = driftway_audit.Follower(
 follower.wait()
 follower.snapshot()
 """
+C_CLIENT = """
+import sys, time
+from ctypes import *
+library, checkpoint, ca_file, *sources = (word.encode() for word in sys.argv[1:])
+c, trusted = CDLL(library.decode()), open(checkpoint, "rb").read()
+class Bytes(Structure): _fields_ = [("data", c_char_p), ("size", c_size_t)]
+c.driftway_new.restype, c.driftway_error.restype = c_void_p, c_char_p
+client, named = c_void_p(c.driftway_new()), (c_char_p * len(sources))(*sources)
+assert c.driftway_load(client, Bytes(trusted, len(trusted))) == c.driftway_set_ca_file(client, ca_file or None) == 0
+if c.driftway_refresh(client, named, c_size_t(len(named)), None, None, c_int64(int(time.time()))) != 0:
+    sys.exit(c.driftway_error(client).decode())
+"""
 
 
 class Proxy(socketserver.BaseRequestHandler):
@@ -110,6 +122,9 @@ class EgressTest(NetworkTest):
     def follower(self, *sources, proxy="", ca_file=""):
         return [sys.executable, "-B", "-c", FOLLOWER, self.genesis, proxy, ca_file, *sources]
 
+    def c_client(self, *sources, ca_file=""):
+        return [sys.executable, "-c", C_CLIENT, PROGRAMS / "libdriftway-audit.so.0", self.genesis, ca_file, *sources]
+
     def commands(self, *nodes, old_epoch=1):
         """One of each kind that takes --proxy."""
         genesis, asked = self.genesis, [word for node in nodes for word in ("--node", node)]
@@ -191,7 +206,8 @@ class EgressTest(NetworkTest):
             ([plain], {"all_proxy": f"socks5h://{ONION}"}, "all_proxy names"),
             ([plain], {"HTTPS_PROXY": "socks5://user:secret@127.0.0.1:9"}, "the proxy that HTTPS_PROXY names"),
         ):
-            for command in [*([PROGRAM, *words] for words in self.commands(*nodes)), self.follower(*nodes)]:
+            libraries = [self.follower(*nodes), self.c_client(*nodes)]
+            for command in [*([PROGRAM, *words] for words in self.commands(*nodes)), *libraries]:
                 with self.subTest(command=command[1:], environment=environment):
                     done, dialled = self.watched(*command, **environment)
                     said = done.stdout + done.stderr
@@ -215,6 +231,20 @@ class EgressTest(NetworkTest):
             self.assertIn("would go around the proxy that all_proxy names", done.stdout + done.stderr)
             self.assertTrue(self.watched(PROGRAM, *words, all_proxy=SOCKS, no_proxy="*")[1])
 
+    def test_the_directory_is_downloaded_through_the_proxy(self):
+        node, edition, key = self.machine(), self.folder / "edition.csv", self.folder / "directory.key"
+        self.make_genesis()
+        node.set("genesis", str(self.genesis))
+        node.set("directory", f"http://maintainer.test:{WEB_PORT}/directory.csv")
+        node.set("directory_key", run(PROGRAM, "keygen", key).strip())
+        signing = ["--genesis", self.genesis, "--key", key, "--out", edition]
+        run(PROGRAM, "directory", "--directory", node.folder / "directory.csv", *signing)
+        self.proxy.hosts = {"maintainer.test": HERE}
+        self.start(self.web_server(lambda _: edition.read_bytes()))
+        done, dialled = self.watched(PROGRAM, "doctor", "--config", node.config, HTTPS_PROXY=TUNNEL)
+        self.assertRegex(done.stdout, "ok +directory")
+        self.assertEqual(dialled, {(HERE, PROXY_PORT)})
+
     def test_a_private_certificate_authority_can_be_named(self):
         node = self.found(4)[0]
         need(lambda: node.latest() >= 1, "a verdict")
@@ -233,8 +263,9 @@ class EgressTest(NetworkTest):
             self.assertIn("no certificate in PEM form", self.watched(*command, "--ca-file", der)[0].stderr)
             self.assertEqual(self.watched(*command, "--ca-file", pem, "--proxy", TUNNEL)[0].returncode, 0)
             self.assertEqual(self.watched(*command, SSL_CERT_FILE=str(pem))[0].returncode, 0)
-        self.assertEqual(self.watched(*self.follower(url))[0].returncode, 1)
-        self.assertEqual(self.watched(*self.follower(url, ca_file=pem))[0].returncode, 0)
+        for library in (self.follower, self.c_client):
+            self.assertEqual(self.watched(*library(url))[0].returncode, 1)
+            self.assertEqual(self.watched(*library(url, ca_file=pem))[0].returncode, 0)
 
 
 if __name__ == "__main__":

@@ -134,7 +134,7 @@ void run_directory(const DirectoryOptions& options) {
   for (const std::string& doubt : draft.doubts) doubts.add(doubt);
   doubts.settle(options.force);
   if (draft.network_size == 0) {
-    tell("the source has no column {}, so verdicts will take its {} relays for the whole network", kNetworkSizeColumn,
+    tell("the source states no {}, so verdicts will take its {} relays for the whole network", kNetworkSizeColumn,
          draft.relays.size());
   } else {
     tell("{} of the network's {} relays are listed", draft.relays.size(), draft.network_size);
