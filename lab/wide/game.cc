@@ -88,14 +88,14 @@ void Game::State::pass_the_hour(std::uint32_t relay) {
              !internet.suffers(actor.body, Trouble::Effect::kDown) && !plot.is_asleep(stage, relay);
   actor.reports = actor.up && luck.uniform(2) >= habits.unfiled &&
                   !internet.suffers(actor.body, Trouble::Effect::kMute) && !plot.keeps_quiet(stage, relay) &&
-                  !(actor.lies && luck.uniform(3) < stage.squads[actor.squad].mute);
+                  (!actor.lies || luck.uniform(3) >= stage.squads[actor.squad].mute);
 
   actor.skips = luck.uniform(4) < habits.hurried ? 0.45 * Luck(luck.key(), 0).uniform(0) : 0;
 
   if (!stage.slander || actor.colludes) return;
   const Slander& slander = *stage.slander;
   actor.is_victim =
-      epoch >= slander.from && slander.region[actor.body.site] && !(slander.newcomers_only && actor.founder) &&
+      epoch >= slander.from && slander.region[actor.body.site] && (!slander.newcomers_only || !actor.founder) &&
       Luck(stage.key + 1, relay).uniform(0) < slander.victims && Luck(stage.key + 2, epoch).uniform(0) < slander.epochs;
 }
 

@@ -1,6 +1,7 @@
 // Randomness for choices that are made once, and for values that are derived again for every pair.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "lab/world/dice.h"

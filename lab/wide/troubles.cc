@@ -1,5 +1,6 @@
 #include "lab/wide/troubles.h"
 
+#include <algorithm>
 #include <limits>
 
 namespace driftway::wide {
