@@ -147,7 +147,8 @@ std::optional<Admission> Machine::step(Event event) {
 void Machine::advance_commits() {
   if (const std::span<const Write> writes = commits_->begin_commit(); !writes.empty()) {
     committing_ = writes;
-    later(timeline_.now() + extra_sync_time + timeline_.draw({}, kUsualSyncTime), [this] { sync(); });
+    commit_takes_ = extra_sync_time + timeline_.draw({}, kUsualSyncTime);
+    later(timeline_.now() + commit_takes_, [this] { sync(); });
   }
   while (const std::optional<CommitQueue::Output> output = commits_->release()) {
     make_known(output->step);
@@ -175,7 +176,7 @@ void Machine::sync() {
     return take_backlog();
   }
   if (sprung->point == CrashPoint::kWhileSending && !paused_) {
-    commits_->end_commit();
+    commits_->end_commit(commit_takes_);
     std::vector<Send> sends;
     while (const std::optional<CommitQueue::Output> output = commits_->release()) {
       make_known(output->step);
@@ -190,7 +191,7 @@ void Machine::sync() {
 }
 
 void Machine::end_commit() {
-  commits_->end_commit();
+  commits_->end_commit(commit_takes_);
   advance_commits();
 }
 

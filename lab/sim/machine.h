@@ -108,6 +108,7 @@ class Machine {
   Surroundings& surroundings_;
   std::optional<CommitQueue> commits_;
   std::span<const Write> committing_;
+  Time commit_takes_{};
   bool commit_is_done_ = false;  // And the machine was paused before it could notice.
   std::deque<UnsyncedStep> unsynced_;
   std::unique_ptr<Protocol> protocol_;

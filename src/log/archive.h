@@ -78,6 +78,9 @@ class Archive {
   // How many other values `get` must unpack first, if this one is stored as its difference from them.
   virtual std::size_t bases_of(const Key& /*key*/) const { return 0; }
 
+  // How long the last commit took, if a node is writing to it.
+  virtual Milliseconds commit_time() const { return {}; }
+
   template <typename Value>
   std::optional<Value> load(Table table, Epoch epoch = {}) const {
     const std::optional<Bytes> bytes = get({table, epoch});

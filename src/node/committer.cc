@@ -10,9 +10,9 @@ constexpr Seconds kIdleBeforeCompaction{1};
 Committer::Committer(Store& store, std::function<void(std::exception_ptr)> on_done)
     : store_(store), on_done_(std::move(on_done)), thread_([this](const std::stop_token& stop) { work(stop); }) {}
 
-std::future<void> Committer::commit(std::span<const Write> writes) {
+std::future<Milliseconds> Committer::commit(std::span<const Write> writes) {
   Request request{writes};
-  std::future<void> done = request.done.get_future();
+  std::future<Milliseconds> done = request.done.get_future();
   requests_.send(std::move(request));
   return done;
 }
@@ -33,7 +33,7 @@ void Committer::work(const std::stop_token& stop) {
       if (request) {
         head_has_moved |= std::ranges::count(request->writes, Key{Table::kHead}, &Write::key) != 0;
         store_.commit(request->writes);
-        request->done.set_value();
+        request->done.set_value(busy_for());
         on_done_(nullptr);
       } else if (std::exchange(head_has_moved, false)) {
         store_.compact();

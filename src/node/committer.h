@@ -15,8 +15,8 @@ class Committer {
   // `on_done` is called on that thread once a commit's future is ready, and with the cause if a compaction fails.
   Committer(Store& store, std::function<void(std::exception_ptr)> on_done);
 
-  // One at a time. `writes` must last until the future is ready, or this object is gone.
-  std::future<void> commit(std::span<const Write> writes);
+  // One at a time. `writes` must last until the future is ready, or this object is gone. It says how long they took.
+  std::future<Milliseconds> commit(std::span<const Write> writes);
 
   Milliseconds busy_for() const;  // With the present commit or compaction. For any thread.
 
@@ -24,7 +24,7 @@ class Committer {
   using Time = std::chrono::steady_clock::time_point;
   struct Request {
     std::span<const Write> writes;
-    std::promise<void> done;
+    std::promise<Milliseconds> done;
   };
 
   void work(const std::stop_token& stop);

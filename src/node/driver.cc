@@ -186,8 +186,7 @@ void Driver::advance_commits() {
 }
 
 void Driver::end_commit() {
-  commit_.get();
-  commits_.end_commit();
+  commits_.end_commit(commit_.get());
   ++counters_["store_commits"];
   if (committing_) {
     const std::lock_guard lock(view_mutex_);

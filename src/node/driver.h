@@ -68,7 +68,7 @@ class Driver final : private LinkHandler {
   FormerPort former_port_;
   bool listens_at_former_port_ = false;
   CommitQueue commits_;
-  std::future<void> commit_;  // The one under way.
+  std::future<Milliseconds> commit_;  // The one under way.
   std::unique_ptr<Protocol> protocol_;
   SteadyTime wake_at_;
   std::optional<Milliseconds> time_asleep_;  // As of the last step.

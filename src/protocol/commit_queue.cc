@@ -51,6 +51,9 @@ std::span<const Write> CommitQueue::begin_commit() {
   return committing_.writes;
 }
 
-void CommitQueue::end_commit() { last_synced_step_ = std::exchange(committing_, {}).last_step; }
+void CommitQueue::end_commit(Milliseconds took) {
+  last_synced_step_ = std::exchange(committing_, {}).last_step;
+  commit_time_ = took;
+}
 
 }  // namespace driftway

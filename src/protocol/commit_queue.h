@@ -27,6 +27,7 @@ class CommitQueue final : public Archive {
 
   std::optional<Bytes> get(const Key& key) const override;
   std::size_t bases_of(const Key& key) const override { return is_unsynced(key) ? 0 : store_.bases_of(key); }
+  Milliseconds commit_time() const override { return commit_time_; }
   bool is_unsynced(const Key& key) const { return newest(key) != nullptr; }
 
   // Takes a step's writes, sends and closes, and returns its number. Its other effects need not wait.
@@ -37,7 +38,7 @@ class CommitQueue final : public Archive {
 
   // All the writes that wait, if they are due and no commit is under way. They stay valid until `end_commit`.
   std::span<const Write> begin_commit();
-  void end_commit();  // Only once they are on the disk.
+  void end_commit(Milliseconds took);  // Only once they are on the disk.
 
   // If so, take no step until the commit under way has ended.
   bool is_full() const { return !committing_.writes.empty() && waiting_.bytes + held_bytes_ >= kMostWaitingBytes; }
@@ -65,6 +66,7 @@ class CommitQueue final : public Archive {
   std::uint64_t steps_ = 0;
   std::uint64_t last_written_step_ = 0;
   std::uint64_t last_synced_step_ = 0;
+  Milliseconds commit_time_{};
 };
 
 }  // namespace driftway

@@ -17,6 +17,37 @@ TEST(SlowDisks, CostNoView) {
   EXPECT_TRUE(scene.last_sealed().statement->complete);
 }
 
+// Five syncs lie between any close and its seal.
+class VerySlowDisks : public testing::TestWithParam<Host> {
+ protected:
+  static constexpr Seconds kLongSync{6};
+
+  static void expect_a_seal_within(Scene& scene, int syncs) {
+    scene.run_to_close(Seconds{-2});
+    for (Host host = 0; host < GetParam(); ++host) scene.faults.slow_disk(scene.node(host), kLongSync, kUntilHealed);
+    scene.run_to_close(syncs * kLongSync);
+    EXPECT_TRUE(scene.simulation.all_sealed({0}));
+  }
+};
+
+TEST_P(VerySlowDisks, CostAFewSyncsMoreThanTheyMust) {
+  Scene scene({.honest_nodes = 9, .honest_relays = 36, .seats = 36, .epoch_length = Seconds{3600}});
+  expect_a_seal_within(scene, 12);
+}
+
+TEST_P(VerySlowDisks, CostLittleMoreIfEveryHonestVoteIsNeeded) {
+  Scene scene({.honest_nodes = 9,
+               .honest_relays = 9,
+               .colluding_nodes = 1,
+               .colluding_relays = 4,
+               .seats = 13,
+               .epoch_length = Seconds{3600}},
+              {{Trick::kStall}});
+  expect_a_seal_within(scene, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(OnSoManyOfNineNodes, VerySlowDisks, testing::Values(4, 6, 9));
+
 TEST(SlowDisks, AnEpochThatWasSealedOnNoDiskIsSealedAlikeAfterAPowerLossEverywhere) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);

@@ -41,11 +41,11 @@ TEST_F(CommitQueueTest, APromiseAndAllAfterItWaitForTheCommitThatHoldsIt) {
   step(Urgency::kWithNext);
   step(Urgency::kBeforeSends, {{kFirst, Bytes{3}}});
   EXPECT_THAT(queue.begin_commit(), IsEmpty());
-  queue.end_commit();
+  queue.end_commit({});
   EXPECT_THAT(sent(), IsEmpty());
   EXPECT_EQ(queue.begin_commit().size(), 2);
   EXPECT_THAT(sent(), IsEmpty());
-  queue.end_commit();
+  queue.end_commit({});
   EXPECT_THAT(sent(), ElementsAre(2, 3, 4));
 }
 
@@ -57,7 +57,7 @@ TEST_F(CommitQueueTest, APromiseWithoutWritesWaitsForEarlierOnes) {
   EXPECT_EQ(queue.begin_commit().size(), 1);
   step(Urgency::kBeforeSends);
   EXPECT_THAT(sent(), ElementsAre(1, 2));
-  queue.end_commit();
+  queue.end_commit({});
   EXPECT_THAT(sent(), ElementsAre(3, 4));
   EXPECT_THAT(queue.begin_commit(), IsEmpty());
 }
@@ -71,7 +71,7 @@ TEST_F(CommitQueueTest, ReadsGiveTheNewestWriteOrErasure) {
   step(Urgency::kSoon, {{kFirst}});
   EXPECT_EQ(queue.get(kFirst), std::nullopt);
   store.commit(writes);
-  queue.end_commit();
+  queue.end_commit({});
   EXPECT_EQ(queue.get(kFirst), std::nullopt);
   EXPECT_TRUE(queue.is_unsynced(kFirst));
   EXPECT_FALSE(queue.is_unsynced(kSecond));
@@ -85,7 +85,7 @@ TEST_F(CommitQueueTest, WaitingWritesAndHeldMessagesAreBounded) {
   EXPECT_FALSE(queue.is_full());
   step(Urgency::kWithNext, {}, kHalf);
   EXPECT_TRUE(queue.is_full());
-  queue.end_commit();
+  queue.end_commit({});
   ASSERT_EQ(queue.begin_commit().size(), 1);
   EXPECT_FALSE(queue.is_full());
 }

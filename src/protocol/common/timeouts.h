@@ -31,6 +31,7 @@ struct Timeouts {
   Milliseconds linger = share(6, Seconds{60}, Seconds{1});  // An old link stays, for its far end to catch up over.
   Milliseconds longest_redial = share(8, Seconds{10}, Seconds{1});
   Milliseconds first_view = share(4, Seconds{4}, Seconds{1});
+  Milliseconds longest_slow_view = share(8, Seconds{120});  // To which slow disks or lines can lengthen one.
   Milliseconds leaders_patience = first_view / 4;  // For fuller lists, or for the votes that finalize an earlier view.
   Milliseconds overdue = 2 * first_view;           // From the close. Then members that lack links ask for go-betweens.
   Milliseconds long_overdue{60'000};

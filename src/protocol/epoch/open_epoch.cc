@@ -48,7 +48,7 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       reporter_(*context_, roles_, outbox, peers, pool_, journal_, gossip_, publisher_, cutoff_),
       dealer_(context_, roles_, local, outbox, pool_, publisher_, cutoff_),
       candidates_(context_, outbox, peers, pool_, journal_, dealer_.valid()),
-      view_timer_(*context_, roles_, outbox, peers, pool_, candidates_),
+      view_timer_(*context_, roles_, outbox, peers, pool_, candidates_, local.archive),
       proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, changes_, change_supply_, candidates_,
                 dealer_.valid()),
       voter_(*context_, outbox, pool_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_),

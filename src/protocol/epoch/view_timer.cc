@@ -9,11 +9,36 @@ constexpr Topic kLists{Kind::kList};
 constexpr Seconds kLongestListLag{1};
 constexpr std::size_t kSpoiledPercent = 15;
 constexpr std::uint32_t kMostLengthenedViews = 8;
+// The proposal and the votes each need a sync, and either may find the disk busy with another.
+constexpr int kRoundsInAView = 5;
 
 }  // namespace
 
-// The first view begins when a leader could make a block.
+// A round that outlasts the longest view was an outage, which says nothing of the next.
+void ViewTimer::restart() {
+  view_began_.reset();
+  if (!gave_up_at_) return;
+  const Milliseconds round = outbox_.now.steady - *std::exchange(gave_up_at_, {});
+  last_round_ = round < outbox_.timeouts.longest_slow_view ? round : Milliseconds{};
+}
+
+// Once f + 1 seats have given up, the rest are no quorum to finalize the view.
 bool ViewTimer::has_run_out(View view) {
+  const bool is_lost = pool_.held({Kind::kNullifyVote, view}).count() >= context_.thresholds.one_honest();
+  const bool gives_up = is_overdue(view) || (is_lost && view_began());
+  if (!gives_up) return false;
+  if (!gave_up_at_) gave_up_at_ = outbox_.now.steady;
+  return true;
+}
+
+Milliseconds ViewTimer::length_of(View view) const {
+  const Timeouts& timeouts = outbox_.timeouts;
+  const Milliseconds round = std::max(last_round_, archive_.commit_time());
+  return std::max(timeouts.view_timeout(view), std::min(kRoundsInAView * round, timeouts.longest_slow_view));
+}
+
+// The first view begins when a leader could make a block.
+bool ViewTimer::is_overdue(View view) {
   const SteadyTime now = outbox_.now.steady;
   const Bitmap& lists = pool_.held(kLists);
   for (const auto& [seat, key] : roles_.seats) {
@@ -48,7 +73,7 @@ void ViewTimer::note_quorum() {
 // line takes over the dealings and the reports that colluders can have signed twice, and longer in each later view.
 SteadyTime ViewTimer::block_deadline(View view, SteadyTime gained_at) const {
   const Timeouts& timeouts = outbox_.timeouts;
-  const SteadyTime usual = *view_began_ + timeouts.view_timeout(view) + list_lag_;
+  const SteadyTime usual = *view_began_ + length_of(view) + list_lag_;
   const std::size_t spoiled_bytes = context_.state.roster.size() * kUsualReportBytes * kSpoiledPercent / 100;
   const std::size_t dealing_bytes = context_.sharing.threshold * context_.keys.size() * sizeof(Digest);
   return std::clamp(
@@ -61,7 +86,7 @@ SteadyTime ViewTimer::block_deadline(View view, SteadyTime gained_at) const {
 SteadyTime ViewTimer::proposal_deadline(View view) const {
   const Timeouts& timeouts = outbox_.timeouts;
   const Seat leader = context_.leader(view);
-  const Milliseconds whole_view = timeouts.view_timeout(view);
+  const Milliseconds whole_view = length_of(view);
   if (!quorum_at_) return *view_began_ + whole_view / 4;
   const SteadyTime usual = *view_began_ + std::min(whole_view, whole_view / 2 + timeouts.hedge) + list_lag_;
   if (roles_.seats.contains(leader)) return usual;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "log/memory_archive.h"
 #include "protocol/epoch/view_timer.h"
 #include "tests/log/chain.h"
 
@@ -144,7 +145,8 @@ class BlockFetchTest : public ::testing::Test {
     Journal journal(outbox, pool, {});
     const Bitmap valid_dealings;
     Candidates candidates(large.context, outbox, peers, pool, journal, valid_dealings);
-    ViewTimer timer(*large.context, roles, outbox, peers, pool, candidates);
+    const MemoryArchive archive;
+    ViewTimer timer(*large.context, roles, outbox, peers, pool, candidates, archive);
     return run([&](LinkId link, const Message& message) { candidates.on_message(link, message); },
                [&] {
                  candidates.pursue_final(block.header.hash());
