@@ -55,6 +55,8 @@ inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"probe_dropped_overflow", "Packets that were lost because a probe socket was full."},
     {"probe_dropped_replayed", "Probe packets that came twice, or too late."},
     {"probe_dropped_stranger", "Probe packets of another epoch, or from a relay that is no partner."},
+    {"probe_packets_unstamped", "Packets at a probe port that the kernel gave no time of arrival."},
+    {"probe_priority_denied", "1 if the system denied the probe thread real-time priority."},
     {"probe_questions_answered", "Probes of this node's relays that got an answer."},
     {"probe_questions_sent", "Probes that this node's relays have sent."},
     {"probe_questions_unanswered", "Probes of this node's relays that got no answer."},

@@ -4,6 +4,8 @@
 
 namespace driftway {
 
+inline constexpr std::uintmax_t kFullDiskBytes = 10'000'000;  // Free, and too little for an epoch of a large network.
+
 // The machine's memory, or less if a container or a systemd unit has a limit. `root` has /proc and /sys.
 std::size_t memory_limit_bytes(const std::filesystem::path& root = "/");
 std::size_t swap_bytes();

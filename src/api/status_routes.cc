@@ -93,6 +93,10 @@ std::vector<std::string> troubles(const Call& call) {
     found.push_back(fmt::format("the network's {} relays need {} MB of its {} MB of memory: give it more",
                                 view.roster_size, bytes / std::mega::num, call.sources.memory_bytes / std::mega::num));
   }
+  std::error_code failure;  // Then `available` is the largest number.
+  if (std::filesystem::space(call.sources.data_folder, failure).available < kFullDiskBytes) {
+    found.emplace_back("its disk is full, and it will stop at the first write that finds no room");
+  }
   if (verdict_expired(call)) found.emplace_back("the network's last verdict is too old for clients to use");
   if (!view.last_complete && last_epoch_incomplete(call)) {
     found.emplace_back("the network has no verdict, since too few of its relays have measured each other");

@@ -227,8 +227,11 @@ class SystemSockets final : public DatagramSockets {
       }
       const auto dropped = attached<std::uint32_t>(header, SOL_SOCKET, SO_RXQ_OVFL).value_or(socket.dropped);
       list.push_back({datagram, {}, dropped - std::exchange(socket.dropped, dropped)});
-      const timespec stamp = attached<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS).value();
-      stamps_.push_back(std::chrono::seconds{stamp.tv_sec} + Nanoseconds{stamp.tv_nsec});
+      // Some sandboxes, such as gVisor, take the option and stamp nothing.
+      stamps_.push_back(attached<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS).transform([](const timespec& stamp) {
+        return std::chrono::seconds{stamp.tv_sec} + Nanoseconds{stamp.tv_nsec};
+      }));
+      list.back().is_unstamped = !stamps_.back();
     }
   }
 
@@ -241,7 +244,7 @@ class SystemSockets final : public DatagramSockets {
   StampConverter converter_;
   std::array<Envelope, kPacketsPerTurn> envelopes_;
   std::array<decltype(Datagram::bytes), kPacketsPerTurn> payloads_{};
-  std::vector<Nanoseconds> stamps_;  // Of the arrivals, by the wall clock.
+  std::vector<std::optional<Nanoseconds>> stamps_;  // Of the arrivals, by the wall clock.
 };
 
 }  // namespace

@@ -27,6 +27,7 @@ struct Arrival {
   Datagram datagram;
   FineTime at;                       // Never before the packet came, unless the clock has stepped since.
   std::uint32_t dropped_before = 0;  // Since its last arrival, for lack of room or for a bad checksum.
+  bool is_unstamped = false;         // Then `at` is when it was read.
 };
 
 struct Arrivals {

@@ -23,7 +23,10 @@ class StampConverter {
   }
 
   // For a packet that was read before the last reading. It errs late, even if a step hid in a slow reading.
-  FineTime steady(Nanoseconds stamp) const { return std::min(FineTime{stamp - least_lead_}, now_); }
+  // One without a stamp gets the time of that reading.
+  FineTime steady(std::optional<Nanoseconds> stamp) const {
+    return stamp ? std::min(FineTime{*stamp - least_lead_}, now_) : now_;
+  }
 
  private:
   Nanoseconds least_known_ = Nanoseconds::min();  // Of the wall clock's lead, by all readings since the last step.

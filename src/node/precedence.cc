@@ -28,9 +28,9 @@ struct SchedulingAttributes {
   std::uint64_t period_ns = 0;
 };
 
-void ask_to_run_first(bool first) {
+bool ask_to_run_first(bool first) {
   const auto wanted = first ? SchedulingAttributes{.policy = SCHED_FIFO, .priority = 1} : SchedulingAttributes{};
-  syscall(SYS_sched_setattr, 0, &wanted, 0);
+  return syscall(SYS_sched_setattr, 0, &wanted, 0) == 0;
 }
 
 }  // namespace
@@ -47,7 +47,7 @@ Precedence::Precedence()
   if (was_given_) return;
   setpriority(PRIO_PROCESS, 0, kProbeNiceness);
   ask_to_run_first(false);  // This stays if the next is refused.
-  ask_to_run_first(true);
+  was_denied_ = !ask_to_run_first(true);
 }
 
 void Precedence::keep_to_budget(FineTime now) {

@@ -26,10 +26,12 @@ class Precedence {
  public:
   Precedence();
 
-  void keep_to_budget(FineTime now);  // For each time that the thread goes round.
+  bool was_denied() const { return was_denied_; }  // Real-time priority.
+  void keep_to_budget(FineTime now);               // For each time that the thread goes round.
 
  private:
   bool was_given_;  // By the operator, to the whole process. It is then left as it is.
+  bool was_denied_ = false;
   PrecedenceBudget budget_;
   bool runs_first_ = true;
   FineTime checked_at_;

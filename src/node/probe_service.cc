@@ -89,6 +89,7 @@ class ProbeService::Loop {
   void run(const std::stop_token& stop) {
     const std::stop_callback on_stop(stop, [this] { sockets_->wake(); });
     Precedence precedence;
+    if (precedence.was_denied()) counts_.add(ProbeEvent::kPriorityDenied);
     Arrivals arrivals;
     while (!stop.stop_requested()) {
       sockets_->receive(prober_->asker().wake_at(), arrivals);
@@ -126,6 +127,7 @@ class ProbeService::Loop {
     const auto answer = prober_->receive(datagram.payload(), family_of(datagram.remote.ip), arrival.at);
     if (answer) send(*answer, &datagram);
     counts_.add(ProbeEvent::kOverflowed, arrival.dropped_before);
+    if (arrival.is_unstamped) counts_.add(ProbeEvent::kUnstamped);
   }
 
   void ask() {

@@ -20,6 +20,8 @@ std::map<std::string, std::uint64_t> ProbeCounts::named() const {
       {"probe_dropped_overflow", of(kOverflowed)},
       {"probe_stalls", of(kStall)},
       {"probe_clock_steps", of(kClockStep)},
+      {"probe_packets_unstamped", of(kUnstamped)},
+      {"probe_priority_denied", of(kPriorityDenied)},
   };
 }
 

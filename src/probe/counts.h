@@ -24,7 +24,9 @@ enum class ProbeEvent : std::uint8_t {
   kOverflowed,
   kStall,
   kClockStep,
-  kLast = kClockStep
+  kUnstamped,
+  kPriorityDenied,
+  kLast = kPriorityDenied
 };
 
 // One thread adds, and any may read.

@@ -12,7 +12,7 @@ import termios
 import unittest
 
 from known_bugs import promise
-from network import PROGRAM, PUBLIC_PORT, NetworkTest, need, until
+from network import PROGRAM, PUBLIC_PORT, NetworkTest, need, run, until
 
 READERS_SIDE_BYTES = 4095
 
@@ -45,6 +45,33 @@ def take_terminal():
 
 
 class ResourcesTest(NetworkTest):
+    def test_status_fails_while_the_disk_is_full(self):
+        node = self.machine()
+        self.make_genesis(epoch_seconds=3)
+        node.data.mkdir(exist_ok=True)
+        run("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", node.data)
+        self.addCleanup(run, "umount", "--lazy", node.data)
+        node.start("--new")
+        need(lambda: node.tool("status").returncode == 0, "a healthy node")
+        room = os.statvfs(node.data)
+        (node.data / "filler").write_bytes(bytes(room.f_bavail * room.f_frsize - 9_000_000))
+        done = node.tool("status")
+        self.assertEqual((done.returncode, "its disk is full" in done.stderr), (1, True), done.stderr)
+        (node.data / "filler").unlink()
+        need(lambda: node.tool("status").returncode == 0, "a healthy node")
+
+    def test_status_and_doctor_say_that_real_time_priority_was_denied(self):
+        node = self.machine()
+        self.make_genesis(epoch_seconds=3)
+        node.program = self.folder / "limited"
+        node.program.write_text(f'#!/bin/sh\nexec prlimit --rtprio=0 setpriv --bounding-set=-sys_nice {PROGRAM} "$@"\n')
+        node.program.chmod(0o700)
+        node.start("--new")
+        node.program = PROGRAM
+        need(lambda: node.tool("status").returncode == 0, "a healthy node")
+        self.assertRegex(node.tool("status").stdout, "(?m)^probes .*denied it real-time priority")
+        self.assertRegex(node.tool("doctor").stdout, "(?m)^warn .*denied it real-time priority")
+
     def test_idle_clients_leave_the_node_descriptors_for_its_store(self):
         files = 600
         node = self.machine()

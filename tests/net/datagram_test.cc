@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 
 #include <thread>
 
@@ -21,6 +22,20 @@ TEST(Datagrams, ReachTheirOwnSocketInBothFamilies) {
   }
 }
 
+// As under gVisor, which takes the option and stamps nothing.
+TEST(Datagrams, WithoutAStampGetTheTimeAtWhichTheyAreRead) {
+  const auto sockets = open_datagram_sockets({loopback(1)});
+  const int off = 0;
+  for (int descriptor = 0; descriptor < 100; ++descriptor)
+    setsockopt(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &off, sizeof(off));
+  sockets->send(Datagram::of(0, loopback(1).ip, loopback(1), {}));
+  const FineTime read = fine_time();
+  const Arrival arrival = await(*sockets, 1).at(0);
+  EXPECT_TRUE(arrival.is_unstamped);
+  EXPECT_GE(arrival.at, read);
+  EXPECT_LE(arrival.at, fine_time());
+}
+
 TEST(Datagrams, AreStampedWhenTheyComeAndNotWhenTheyAreRead) {
   const auto sockets = open_datagram_sockets({loopback(1)});
   FineTime sent;
@@ -35,6 +50,7 @@ TEST(Datagrams, AreStampedWhenTheyComeAndNotWhenTheyAreRead) {
   }
   EXPECT_GE(arrival.at, sent);
   EXPECT_LT(arrival.at, read);
+  EXPECT_FALSE(arrival.is_unstamped);
 }
 
 TEST(Datagrams, AFloodedSocketCountsItsLossesAndStarvesNoOther) {

@@ -116,6 +116,17 @@ void LocalNode::require_health(const std::optional<NodeConfig>& config) const {
   if (!problems.empty()) throw Error("{}", fmt::join(problems, "; "));
 }
 
+std::string LocalNode::probe_handicaps() const {
+  const auto has = [this](const char* counter) { return status.at("counters").value(counter, std::uint64_t{}) != 0; };
+  std::vector<std::string_view> found;
+  if (has("probe_priority_denied"))
+    found.emplace_back("denied it real-time priority (systemd's LimitRTPRIO=1 allows that)");
+  if (has("probe_packets_unstamped")) found.emplace_back("does not stamp packets as they arrive");
+  if (found.empty() || relays.empty()) return {};
+  return fmt::format("the node's system {}. While the machine is busy, its relays will seem farther away than they are",
+                     fmt::join(found, ", and "));
+}
+
 std::string local_url(const NodeConfig& config) {
   const std::vector<Endpoint>& listeners = config.local_http.empty() ? config.monitor_http : config.local_http;
   if (listeners.empty()) throw Error("the configuration has no local_http, so the node cannot be asked");

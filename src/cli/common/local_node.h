@@ -23,6 +23,7 @@ struct LocalNode {
   void require_relays_of(const NodeConfig& config) const;  // Likewise, or if it hosts others.
   // Throws Error with all that its operator must see to or wait for, apart from failing relays.
   void require_health(const std::optional<NodeConfig>& config) const;
+  std::string probe_handicaps() const;  // What its system withholds that good times need. Empty if nothing.
 
  private:
   void require_no_trouble() const;

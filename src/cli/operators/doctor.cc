@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "api/memory_limit.h"
 #include "base/clock.h"
 #include "base/random.h"
 #include "cli/operators/commands.h"
@@ -24,7 +25,6 @@ namespace {
 constexpr Seconds kLargestClockError{3};
 constexpr Seconds kLongestRead{10};
 constexpr std::uintmax_t kLeastFreeBytes = 1'000'000'000;
-constexpr std::uintmax_t kFullBytes = 10'000'000;  // Too little for an epoch of a large network.
 constexpr std::uintmax_t kSlowStoreBytes = 100'000'000;
 constexpr std::size_t kPeersToTry = 8;
 constexpr std::uint64_t kSentPerSkipped = 20;  // Each pair is timed a dozen times, so a few losses do no harm.
@@ -54,6 +54,8 @@ class Doctor {
     if (!config_.local_http.empty() && !running_) check("ports", [&] { return free_ports(); });
     if (running_) check("ports", [&] { return open_ports(); });
     if (running_ && !config_.relays.empty()) check("probes", [&] { return probes(); });
+    if (running_ && !running_->probe_handicaps().empty())
+      print_check(Mark::kWarn, "timing", running_->probe_handicaps());
     if (running_ && network_) check("queue", [&] { return queue(); });
     if (network_) check("peers", [&] { return peers(); });
     return failures_ + check_relays({config_, directory_, state_.roster, running_});
@@ -130,7 +132,7 @@ class Doctor {
       if (stored) trusted->check(committee_hash(*stored));
     }
     const std::uintmax_t free_bytes = std::filesystem::space(config_.data).available;
-    if (free_bytes < kFullBytes) throw Error("its disk is full");
+    if (free_bytes < kFullDiskBytes) throw Error("its disk is full");
     if (free_bytes < kLeastFreeBytes) throw Doubt("only {} MB are free on its disk", free_bytes / 1'000'000);
     if (!config_.relays.empty() && (has_note_of_doubt(config_.data) || may_be_a_copy(config_.data))) {
       throw Doubt("it may be a copy or a restored backup. {}", kWhatADoubtCosts);

@@ -31,6 +31,7 @@ std::string summary_of(const LocalNode& node) {
                 : is_still_needed ? "0 in this epoch, but a relay that is leaving is still needed"
                                   : "none");
   if (const std::string waits = node.status.value("waits_because", ""); !waits.empty()) line("waiting", waits);
+  if (const std::string handicaps = node.probe_handicaps(); !handicaps.empty()) line("probes", handicaps);
   line("roster", fmt::format("{} relays, {} of them on this node; {} reports so far", number("roster_size"),
                              number("enrolled_relays"), number("reports_held")));
   if (!node.status.value("directory_published_ms", Json()).is_null()) {
