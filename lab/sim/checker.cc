@@ -58,10 +58,16 @@ void Checker::on_recovery(const Machine& machine) {
   tickets.lost.merge(tickets.drawn);
   tickets.drawn.clear();
   tickets.has_lost_the_blank = true;
-  for (const HostedRelay& relay : machine.installation.settings.relays) on_move(relay.key.public_key());
+  for (const HostedRelay& relay : machine.installation.settings.relays) note_amnesia(relay.key.public_key());
 }
 
-void Checker::on_move(const PublicKey& key) {
+void Checker::on_move(const PublicKey& key, const Machine& giver, const Machine& taker) {
+  tickets_[giver.host].had_the_blank.try_emplace(key, true);
+  tickets_[taker.host].had_the_blank.try_emplace(key, false);
+  note_amnesia(key);
+}
+
+void Checker::note_amnesia(const PublicKey& key) {
   amnesia_[key] = {
       .has_forgotten = true, .lost_in = reference_.open_epoch(), .excused_through = amnesia_[key].excused_through};
 }
@@ -83,8 +89,18 @@ void Checker::on_clone(const Machine& original, const Machine& clone) {
   on_rollback(original);
 }
 
+// The image may be from before a recovery or after it, and lacks the tickets that were drawn since.
 void Checker::on_rollback(const Machine& machine) {
-  tickets_[machine.host].bring_back();  // The image may be from before a recovery.
+  TicketsOfAHost& tickets = tickets_[machine.host];
+  tickets.bring_back();
+  std::set<Ticket> on_the_image;
+  for (const HeldTicket& held : machine.disk.load<HeldTickets>(Table::kTickets).value_or(HeldTickets{})) {
+    if (!held.is_suspended) on_the_image.insert(held.ticket);
+  }
+  for (const Ticket ticket : std::exchange(tickets.drawn, {}))
+    (on_the_image.contains(ticket) ? tickets.drawn : tickets.lost).insert(ticket);
+  tickets.has_lost_the_blank = machine.disk.get({Table::kTickets}) ? !on_the_image.contains(kBlankTicket)
+                                                                   : machine.head().quarantine.has_value();
   for (const HostedRelay& relay : machine.installation.settings.relays) {
     amnesia_[relay.key.public_key()] = {.has_forgotten = true, .excused_through = reference_.open_epoch() + 1};
   }
@@ -144,7 +160,7 @@ void Checker::note_tickets(const Machine& machine, std::span<const Write> writes
 bool Checker::has_lost_vote(const PublicKey& key, const std::deque<Machine>& everyone) {
   const Context& context = *reference_.open().context;
   const Ticket named = named_tickets(context.state, {key}).at(key);
-  const auto has_it = [&](const Machine& machine) { return machine.hosts(key) && holds_ticket(machine, named); };
+  const auto has_it = [&](const Machine& machine) { return machine.hosts(key) && holds_ticket(machine, key, named); };
   const bool is_lost = std::ranges::none_of(everyone, has_it);
   if (is_lost) {
     timeline_.note("seat {} has lost its vote, by a fault in epoch {}",
@@ -154,15 +170,17 @@ bool Checker::has_lost_vote(const PublicKey& key, const std::deque<Machine>& eve
   return is_lost;
 }
 
-bool Checker::holds_ticket(const Machine& machine, Ticket named) {
+bool Checker::holds_ticket(const Machine& machine, const PublicKey& key, Ticket named) {
   const TicketsOfAHost& tickets = tickets_[machine.host];
-  return named == kBlankTicket ? !tickets.has_lost_the_blank : tickets.drawn.contains(named);
+  if (named != kBlankTicket) return tickets.drawn.contains(named);
+  const auto moved = tickets.had_the_blank.find(key);
+  return !tickets.has_lost_the_blank && (moved == tickets.had_the_blank.end() || moved->second);
 }
 
 // By the log and the faults, and not by what the node believes.
 void Checker::check_ticket_is_held(const Machine& machine, const PublicKey& key, Epoch epoch) {
   const Ticket named = named_tickets(reference_[epoch].context->state, {key}).at(key);
-  demand(holds_ticket(machine, named),
+  demand(holds_ticket(machine, key, named),
          "Abstention: node {} signs in epoch {} under a ticket that its store did not draw, or has lost", machine.host,
          epoch.value);
   ++timeline_.counts["check: signatures under tickets"];

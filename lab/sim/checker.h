@@ -23,9 +23,9 @@ class Checker {
   void on_commit(const Machine& honest, std::span<const Write> writes);
   void on_send(const Machine& honest, const Bytes& message);
 
-  void on_recovery(const Machine& machine);  // Its keys have lost their tickets.
-  void on_move(const PublicKey& key);        // Likewise, on the node that takes it in.
-  void on_revival(const Machine& machine);   // It had lost nothing after all, and its keys vote again.
+  void on_recovery(const Machine& machine);                                        // Its keys have lost their tickets.
+  void on_move(const PublicKey& key, const Machine& giver, const Machine& taker);  // Likewise, on the taker.
+  void on_revival(const Machine& machine);  // It had lost nothing after all, and its keys vote again.
   void on_clone(const Machine& original, const Machine& clone);  // Both count against f, as after a rollback.
   void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
 
@@ -54,6 +54,7 @@ class Checker {
     std::set<Ticket> drawn;  // Since it last lost its disk.
     std::set<Ticket> lost;
     bool has_lost_the_blank = false;
+    std::map<PublicKey, bool> had_the_blank;  // Of keys that have moved. It stays with the store that had it first.
 
     void bring_back() {
       drawn.merge(lost);
@@ -61,8 +62,9 @@ class Checker {
     }
   };
 
+  void note_amnesia(const PublicKey& key);
   void note_tickets(const Machine& machine, std::span<const Write> writes);
-  bool holds_ticket(const Machine& machine, Ticket named);
+  bool holds_ticket(const Machine& machine, const PublicKey& key, Ticket named);
   void check_ticket_is_held(const Machine& machine, const PublicKey& key, Epoch epoch);
   void check_sent_nonce(const Machine& honest, const Items& items, const Part& part);
   bool is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const;

@@ -135,7 +135,7 @@ void Faults::take_in(Machine& old_node, std::size_t index, Machine& taker, Time 
   for (Machine& machine : simulation_.machines) {
     machine.set_directory(with_listing(*machine.installation.directory, relay));
   }
-  simulation_.checker.on_move(relay.key.public_key());
+  simulation_.checker.on_move(relay.key.public_key(), old_node, taker);
   down_for("relay taken in", taker, timeline_.draw({}, Seconds{3}));
 }
 

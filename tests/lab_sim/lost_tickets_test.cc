@@ -161,6 +161,23 @@ TEST(LostTickets, AreNamedThoughTooFewSeatsAreLeftForAnyNodeToBeLevel) {
   }
 }
 
+TEST(LostTickets, DoNotComeBackWithAnImageOfTheNewDisk) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  for (const Host host : {0, 1, 2}) empty_disk(scene, host);
+  scene.simulation.run_for(Seconds{20});
+  scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, Disk(scene.node(0).disk));
+  EXPECT_THROW(scene.run_epochs(1), Paused);
+}
+
+TEST(LostTickets, IncludeTheBlankOneOfAKeyThatMoved) {
+  Scene scene(seven_nodes());
+  scene.simulation.run_for(Seconds{10});
+  for (const Host host : {0, 1}) empty_disk(scene, host);
+  scene.faults.take_in(scene.node(2), 0, scene.node(3), Seconds{5});
+  EXPECT_THROW(scene.run_epochs(1), Paused);
+}
+
 TEST(LostTickets, AreNamedThoughTheirListsOutliveThem) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);
