@@ -20,7 +20,7 @@ Outcome replay(const Context& context, Record record);
 
 // Recomputes `epoch`: from genesis if the archive keeps every block, and otherwise from the oldest state that it can
 // continue, after checking that state against the committees' succession. Calls `progress` after each epoch.
-Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,
+Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& source, Epoch epoch,
                   const std::function<void(const Outcome&)>& progress = {});
 
 }  // namespace driftway
