@@ -12,15 +12,15 @@ std::vector<const Relay*> all_of(const Roster& roster) {
   return all;
 }
 
+std::size_t three_quarters_of(std::size_t relays) { return (3 * relays + 3) / 4; }
+
 enum class Fitness : std::uint8_t { kNew, kWasSteady, kSteady, kFit };
 
 // Those that were steady are not ranked by their reports, or colluders' dropped ids would come before honest dead ones.
 std::pair<Fitness, std::optional<Epoch>> rank_of(const Relay& relay, Epoch epoch) {
   const bool is_up = is_listed(relay) && relay.last_report && *relay.last_report + 1 >= epoch;
   if (is_steady(relay)) return {is_up ? Fitness::kFit : Fitness::kSteady, relay.last_report};
-  for (int ago = 1; ago <= kClosesLookedBack; ++ago) {
-    if (is_steady(relay, ago)) return {Fitness::kWasSteady, std::nullopt};
-  }
+  if (was_steady(relay)) return {Fitness::kWasSteady, std::nullopt};
   return {Fitness::kNew, is_listed(relay) ? relay.last_report : std::nullopt};
 }
 
@@ -102,7 +102,13 @@ std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Ro
   return pool.empty() ? std::nullopt : std::optional(seat_from(std::move(pool), seats, beacon));
 }
 
-std::size_t least_pool(const Roster& roster) { return (3 * most_steady_at_once(roster) + 3) / 4; }
+std::size_t least_pool(const Roster& roster) { return three_quarters_of(most_steady_at_once(roster)); }
+
+std::vector<const Relay*> pool_among(const Bitmap& regulars, const Roster& roster, Epoch epoch, const Digest& beacon) {
+  std::vector<const Relay*> relays;
+  for (const std::uint32_t relay : regulars.members()) relays.push_back(&roster[relay]);
+  return pool_of(relays, epoch, three_quarters_of(relays.size()), beacon);
+}
 
 bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats) {
   constexpr int kBearablePercent = 10;  // Of a least pool, of which silent colluders may be a fifth.

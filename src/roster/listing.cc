@@ -50,8 +50,7 @@ std::uint64_t missed_closes(const Relay& relay) {
 
 // A newcomer gets no day of grace, or colluders could fill the roster with ids that were listed once.
 bool is_due_for_eviction(const Relay& relay) {
-  return !is_listed(relay) && !misses_one_at_most(unlisted_closes(relay), 0) &&
-         !has_a_steady_spell(missed_closes(relay));
+  return !is_listed(relay) && !misses_one_at_most(unlisted_closes(relay), 0) && !was_steady(relay);
 }
 
 bool has_had_its_warning(const Relay& relay) {
@@ -81,6 +80,8 @@ int epochs_until_eviction(const Relay& relay) {
 }
 
 bool is_steady(const Relay& relay, int closes_ago) { return misses_one_at_most(missed_closes(relay), closes_ago); }
+
+bool was_steady(const Relay& relay) { return has_a_steady_spell(missed_closes(relay)); }
 
 std::size_t most_steady_at_once(const Roster& roster) {
   std::size_t most = 0;

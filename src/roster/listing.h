@@ -18,6 +18,7 @@ int epochs_until_eviction(const Relay& relay);  // If it is never listed again.
 
 // Listed at 11 of the 12 closes that ended so many closes ago, which may be up to kClosesLookedBack.
 bool is_steady(const Relay& relay, int closes_ago = 0);
+bool was_steady(const Relay& relay);  // At any of those closes, the last included.
 
 // The size of the network, which neither a bad directory nor an operator that changes its ids can sway.
 std::size_t most_steady_at_once(const Roster& roster);  // In the last day.

@@ -167,6 +167,25 @@ TEST_F(NewRules, SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue) {
   KNOWN_BUG("going-back-late-seats-the-dead", scene.state().rules == kOld);
 }
 
+// Nothing can stop the switch in its last epoch. The stall loses nothing, and each of them is told how to end it.
+TEST_F(NewRules, GoOnOnceThoseThatWentBackTooLateHaveUpgradedAgain) {
+  begin_notice(0, 0);
+  scene.run_epochs(5);
+  ASSERT_EQ(scene.open_epoch(), Epoch{7});
+  const std::vector<Machine*> sent_back = send_back_some_of_the_living(12);
+  scene.run_epochs(1);
+  scene.simulation.disturb(kUntilHealed);
+  scene.simulation.run_for(3 * scene.simulation.shape.epoch_length);
+  ASSERT_EQ(scene.open_epoch(), Epoch{8});
+  for (Machine* node : sent_back) {
+    EXPECT_THAT(node->view().abstains_because, testing::HasSubstr("upgrade it"));
+    node->installation.network = upgraded;
+    node->restart();
+  }
+  scene.heal_and_recover();
+  EXPECT_EQ(scene.state().rules, kOld + 1);
+}
+
 // Three of the pool's 15 are then dead. Three colluders can show just this to some nodes alone.
 TEST_F(NewRules, WaitIfAFewGoBackAtTheLastMomentWhileAQuarterAreDead) {
   begin_notice(0, 5);

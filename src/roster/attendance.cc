@@ -1,0 +1,72 @@
+#include "roster/attendance.h"
+
+#include <ranges>
+
+#include "base/random.h"
+#include "roster/listing.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::uint16_t kCostOfAMiss = 2;
+constexpr std::uint32_t kPlacesForEachThatQualifies = 512;
+
+bool may_have_a_place(const Attendance& attendance) { return attendance.is_qualified || attendance.credit > 0; }
+
+enum class ClaimToAPlace : std::uint8_t { kNone, kWasSteady, kNewcomer, kQualified };
+
+// Those that were steady are not ranked by their reports, or colluders' dropped ids would come before honest dead ones.
+std::pair<ClaimToAPlace, std::optional<Epoch>> claim_of(const Relay& relay, const Attendance& attendance) {
+  using enum ClaimToAPlace;
+  if (!may_have_a_place(attendance)) return {kNone, std::nullopt};
+  if (is_steady(relay)) return {attendance.is_qualified ? kQualified : kNewcomer, relay.last_report};
+  return {was_steady(relay) ? kWasSteady : kNone, std::nullopt};
+}
+
+}  // namespace
+
+std::vector<Attendance> attendance_after_close(std::vector<Attendance> attendance, const Bitmap& reported,
+                                               std::uint32_t places, const Digest& beacon) {
+  std::vector<Attendance*> waiting;
+  for (std::uint32_t relay = 0; Attendance & each : attendance) {
+    const int earned = reported.has(relay++) ? 1 : -kCostOfAMiss;
+    each.credit = static_cast<std::uint16_t>(std::clamp(each.credit + earned, 0, +kMostCredit));
+    if (!each.is_qualified && each.credit >= kCreditToQualify) waiting.push_back(&each);
+  }
+  Random(beacon, "qualified").shuffle(waiting);
+  for (Attendance* each : std::views::take(waiting, 1 + places / kPlacesForEachThatQualifies))
+    each->is_qualified = true;
+  return attendance;
+}
+
+// As in most_steady_at_once, the last day counts, so that a bad directory takes no place away.
+std::uint32_t places_after_close(std::uint32_t places, const Roll& roll) {
+  std::uint32_t taking_part = 0;
+  std::array<std::uint32_t, kClosesLookedBack + 1> claimants{};
+  for (std::size_t relay = 0; relay < roll.roster.size(); ++relay) {
+    const Attendance& attendance = roll.attendance[relay];
+    if (!may_have_a_place(attendance)) continue;
+    if (attendance.is_qualified && attendance.credit > 0 && is_steady(roll.roster[relay])) ++taking_part;
+    for (int ago = 0; ago <= kClosesLookedBack; ++ago) claimants[ago] += is_steady(roll.roster[relay], ago) ? 1 : 0;
+  }
+  return std::max(std::clamp(places, taking_part, std::ranges::max(claimants)), 1U);
+}
+
+Bitmap regulars(const Roll& roll, std::uint32_t places, const Digest& beacon) {
+  const auto claim = [&](std::uint32_t relay) { return claim_of(roll.roster[relay], roll.attendance[relay]); };
+  std::vector<std::uint32_t> ranked = Random(beacon, "regulars").permutation(roll.roster.size());
+  std::ranges::stable_sort(ranked, std::greater{}, claim);
+  Bitmap chosen;
+  for (const std::uint32_t relay : std::span(ranked).first(places)) chosen.add(relay);
+  return chosen;
+}
+
+Bitmap expected_to_report(const Roll& roll, const Bitmap& regulars) {
+  Bitmap expected = regulars;
+  for (std::uint32_t relay = 0; relay < roll.roster.size(); ++relay) {
+    if (roll.attendance[relay].credit > 0 && is_steady(roll.roster[relay])) expected.add(relay);
+  }
+  return expected;
+}
+
+}  // namespace driftway

@@ -1,0 +1,53 @@
+// Who takes part. The directory may list a relay for years after its node has stopped, so version 5 of the rules draws
+// committees from the *regulars*, and judges completeness by them. No network runs that version yet.
+//
+// A relay qualifies by days of saved reports. The network has a number of *places*: as many as the qualified relays
+// that ever took part at once. The regulars are the qualified relays that reported last, one for each place.
+//
+// Safety. The log cannot tell a dead relay from one that is cut off, so silence never takes a place away, however long
+// it lasts. It only lets another qualified relay have that place. Places go only with relays that leave the roster or
+// the directory. So colluders who are 15% of the qualified relays that run, heard or not, are 15% of the regulars. They
+// are 15 of 85 if they all qualify while the others have been cut off for over a week. Like any rule, this one cannot
+// count honest relays that are cut off before they qualify.
+// journal/attendance.md has the price of that, and the designs that lost.
+#pragma once
+
+#include <span>
+
+#include "roster/entry.h"
+
+namespace driftway {
+
+// A saved report earns one credit, and a close without one costs two.
+inline constexpr std::uint16_t kCreditToQualify = 72;
+inline constexpr std::uint16_t kMostCredit = 336;  // It outlasts a week of hourly closes.
+
+struct Attendance {
+  std::uint16_t credit = 0;
+  bool is_qualified = false;  // For as long as its id is enrolled.
+
+  static Attendance of_founder() { return {kCreditToQualify, true}; }
+};
+
+// What these functions read of a state.
+struct Roll {
+  const Roster& roster;
+  std::span<const Attendance> attendance;  // By relay.
+};
+
+// Of those with enough credit, only a few qualify at each close, by lot: about 5% of the places a day. So a crowd
+// that soon dies adds few places, and an outage among newcomers lets few colluders in ahead of them.
+std::vector<Attendance> attendance_after_close(std::vector<Attendance> attendance, const Bitmap& reported,
+                                               std::uint32_t places, const Digest& beacon);
+
+// `roll` is as the close and its block's changes left it. A network begins with a place for each founder.
+std::uint32_t places_after_close(std::uint32_t places, const Roll& roll);
+
+// Newcomers that report fill any places that the qualified are too few for. The beacon breaks ties.
+Bitmap regulars(const Roll& roll, std::uint32_t places, const Digest& beacon);
+
+// An epoch is complete if over half of these measured. Beside the regulars they are the newcomers who still have
+// credit, since those may be witnesses, and colluders must not be left with a third of them by an outage.
+Bitmap expected_to_report(const Roll& roll, const Bitmap& regulars);
+
+}  // namespace driftway
