@@ -12,6 +12,15 @@ void renumber(Scene& scene, Machine& machine, const Addresses& addresses) {
   scene.list(relay);
 }
 
+// Members then evict no newcomer for its silence.
+void run_with_few_reports(Scene& scene, std::uint32_t epochs) {
+  scene.simulation.on_results = [](Machine& node, ProbeResults& results) {
+    if (node.host != 0) results.relays.clear();
+  };
+  scene.run_epochs(epochs);
+  scene.simulation.on_results = {};
+}
+
 bool is_removable(const Machine& machine, const PublicKey& key) { return machine.view().leaving.at(key).empty(); }
 
 TEST(TakeIn, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
@@ -189,7 +198,7 @@ TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
   scene.list(scene.start_newcomer());
   scene.simulation.run_for(Seconds{20});
   scene.node(3).kill();
-  scene.run_epochs(7);
+  run_with_few_reports(scene, 7);
   ASSERT_EQ(scene.state().committee.size(), 4);
   scene.run_to_close(Seconds{30});
   scene.node(3).start();
@@ -203,7 +212,7 @@ TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolmentAndHasANewAddress) {
   scene.list(scene.start_newcomer());
   scene.simulation.run_for(Seconds{20});
   scene.node(3).kill();
-  scene.run_epochs(7);
+  run_with_few_reports(scene, 7);
   ASSERT_EQ(scene.state().committee.size(), 4);
   renumber(scene, scene.node(3), scene.simulation.population.new_addresses(kIpv4));
   scene.node(3).start();
@@ -255,7 +264,7 @@ TEST(AddARelay, ItMakesUpForALostDiskThoughItSkippedTheBlockOfItsEnrolment) {
   scene.list(scene.start_newcomer());
   scene.simulation.run_for(Seconds{20});
   scene.node(3).kill();
-  scene.run_epochs(7);
+  run_with_few_reports(scene, 7);
   ASSERT_EQ(scene.state().committee.size(), 4);
   scene.node(3).start();
   scene.simulation.run_for(Seconds{20});
@@ -275,7 +284,7 @@ TEST(AddARelay, SeveralVoteThoughTheySkippedTheBlockOfTheirEnrolment) {
   node.restart();
   scene.simulation.run_for(Seconds{20});
   node.kill();
-  scene.run_epochs(7);
+  run_with_few_reports(scene, 7);
   ASSERT_EQ(scene.state().committee.size(), 7);
   scene.run_to_close(Seconds{30});
   node.extra_job_time = Seconds{30};

@@ -1,5 +1,8 @@
 #include "protocol/epoch/list.h"
 
+#include "log/tickets.h"
+#include "roster/listing.h"
+
 namespace driftway {
 namespace {
 
@@ -8,6 +11,24 @@ bool previous_was_late(const Context& context, const Archive& archive) {
   const auto seal = archive.load<Seal>(Table::kSeal, previous);
   const auto sealed_at = archive.load<WallTime>(Table::kSealedAt, previous);
   return seal && sealed_at && *sealed_at - seal->statement.closed_at > context.genesis().deadline;
+}
+
+// A relay that stays listed counts toward a complete epoch, and after 11 closes can be drawn for a seat. So a member
+// does not vouch for one that has fallen silent before then, and the log evicts it. It enrols again when it returns.
+// The steady are never left out for silence, or an outage could leave the roster to the colluders.
+Bitmap silent_newcomers(const Context& context, const Pool& pool) {
+  const Roster& roster = context.state.roster;
+  Bitmap alive = pool.held({Kind::kReport});
+  if (2 * alive.count() <= most_steady_at_once(roster)) return {};        // As after a stall, when nobody could report.
+  for (const std::uint32_t slot : pool.held({Kind::kNonce}).members()) {  // A key that has no report draws a ticket.
+    if (const auto relay = context.relay_with(signer_of_ticket(context, slot))) alive.add(relay->value);
+  }
+  Bitmap silent;
+  for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
+    if (!alive.has(relay) && roster[relay].last_report < context.epoch() - 1 && !was_steady(roster[relay]))
+      silent.add(relay);
+  }
+  return silent;
 }
 
 }  // namespace
@@ -20,8 +41,9 @@ List make_list(const Context& context, const LocalState& local, const Pool& pool
             .directory_size = directory.relays_in_network(),
             .previous_was_late = previous_was_late(context, local.archive),
             .nonces = pool.held({Kind::kNonce})};
+  const Bitmap silent = silent_newcomers(context, pool);
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
-    if (directory.lists(roster[relay].entry)) list.listed.add(relay);
+    if (directory.lists(roster[relay].entry) && !silent.has(relay)) list.listed.add(relay);
   }
   return list;
 }
