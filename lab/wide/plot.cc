@@ -146,7 +146,7 @@ void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t be
               .face = scheme.shares_a_face && site == town ? target.face : internet.machine_at(site, line, draws)};
     part.face.line_ms += scheme.own_line_ms * draws.between(0.8, 1.2);
     part.claim = part.face.place;
-    if (lies && site == town && scheme.aside_km > 0) part.claim.position = target.aside;
+    if ((lies || scheme.escorts_claim_aside) && site == town && scheme.aside_km > 0) part.claim.position = target.aside;
     part.claim.position = nudged(part.claim, scheme.scatter_km / 111, draws);
     if (!lies && (scheme.escorts_come_first || moves(scheme.start))) part.start = Start::kAtLaunch;
     if (lies && draws.chance(scheme.sponsors)) part.start = Start::kAtLaunch;

@@ -78,6 +78,7 @@ Scheme draw_scheme(bool is_late, Draws& draws) {
           .escorts = draws.chance(0.55) ? 0 : draw_escorts(draws),
           .escorts_km = draws.sometimes(0.3, 150, 1200),
           .escorts_come_first = draws.chance(0.67),
+          .escorts_claim_aside = draws.chance(0.5),
           .has_cover = draws.chance(0.06)};
 }
 
@@ -277,9 +278,17 @@ constexpr std::array<PlotKind, 24> kPlotKinds{{
        scheme.escorts = scheme.outposts = 0;
        (draws.chance(0.5) ? scheme.feigned_ms = draws.log_between(4, 30) : scheme.cover = draws.between(0.8, 1));
      }},
-    {"flattered", 6, When::kRunning,
+    {"flattered", 8, When::kRunning,
      [](Plan& plan, Scheme& scheme, Draws& draws) {
        pose_as_scattered_lines(plan, scheme, draws);
+       if (draws.chance(0.5)) {
+         plan.active = std::min(1.0, 3 * plan.active);
+         scheme.escorts = draws.between(0.3, 0.7);
+         scheme.escorts_come_first = draws.chance(0.7);
+         scheme.towns = draws.one_of({10U, 60U, 400U});
+         scheme.aside_km = draws.sometimes(0.85, 55, 250);
+         scheme.aside_from_host = scheme.escorts_claim_aside = true;
+       }
        plan.idle_ones_help = false;
        plan.flattery = Flattery{.ms = draws.between(6, 15),
                                 .spread = draws.between(0, 0.6),

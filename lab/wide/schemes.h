@@ -72,6 +72,7 @@ struct Scheme {
   double escorts = 0;     // The share who are really at their claims.
   double escorts_km = 0;  // They stand around the town, within so far.
   bool escorts_come_first = false;
+  bool escorts_claim_aside = false;  // As the liars do, whose only neighbours they then are.
 
   bool has_cover = false;  // A trouble strikes the towns that it claims.
 };
