@@ -13,6 +13,7 @@ from verify import Reader, decode, digest, require
 
 REPORT_PURPOSE, LIST_PURPOSE = 2, 5
 SIGNATURE_BYTES = 64
+WIDEST_SHOWN_KM = 3000
 # For each section after the reports: its pieces, and the slots in each.
 PIECES = ((512, 2), (512, 2), (288, 1024), (256, 1024))
 
@@ -21,12 +22,14 @@ def read_parts(r: Reader) -> dict[int, bytes]:
     return dict(r.many(lambda r: (r.unsigned(), r.counted())))
 
 
-def prints_sealed(printed: dict[str, Any], sealed: dict[str, Any]) -> bool:
+def prints_sealed(printed: dict[str, Any], sealed: dict[str, Any], is_released: bool = False) -> bool:
     """A row comes from the clients' table, which may say less than the verdict but never more."""
     exact = ["id", "address", "status", "reason", "since", "within_km", "basis"]
     exact += ["claimed_country", "claimed_lat", "claimed_lon"]
     if printed["score"] is not None:
         exact += ["lat", "lon", "radius_km"]
+    if (sealed["radius_km"] or 0) > WIDEST_SHOWN_KM and not is_released:  # Release 0.4.0 shows any circle.
+        sealed = sealed | dict.fromkeys(["lat", "lon", "radius_km"])
     sealed = sealed | {"basis": sealed["basis"] or None}
     possible = set(sealed["countries"].split())
     covers = not printed["countries"] or (bool(possible) and possible <= set(printed["countries"]))

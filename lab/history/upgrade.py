@@ -1,4 +1,4 @@
-"""Nodes of the last release and of this build share a network, which moves to the new rules as CHANGELOG.md says."""
+"""Nodes of the last release and of this build share a network, which moves to any new rules as CHANGELOG.md says."""
 
 import json
 import shutil
@@ -10,6 +10,7 @@ import verify
 from actions import Steps, cut, killed, paused, sleep_until_near_close, spare_nodes, split
 from cluster import Cluster, Stuck
 from namespace import Namespace
+from versions import HAS_NEW_RULES
 
 NOTICE_EPOCHS = 6
 # In a genesis named "lab": after its format, its name, three times and four counts.
@@ -35,7 +36,7 @@ def install(cluster: Cluster, nodes: list[int]) -> None:
 
 
 def upgrade(cluster: Cluster, namespace: Namespace) -> Steps:
-    """One node is left behind until after the switch. A client of the release must work throughout."""
+    """One node is left behind until after any switch. A client of the release must work throughout."""
     released, length = cluster.builds[0], cluster.length
     straggler = min(cluster.honest, key=lambda node: len(cluster.cast[node]["relays"]))
     others = [node for node in cluster.dice.sample(cluster.nodes, len(cluster.nodes)) if node != straggler]
@@ -63,14 +64,17 @@ def upgrade(cluster: Cluster, namespace: Namespace) -> Steps:
     if cluster.status(straggler)["upgrade"]:
         raise Stuck("half of the nodes began the notice")
     install(cluster, others[len(others) // 2 :])
-    starts = cluster.wait_until("the notice", lambda: cluster.status(straggler).get("upgrade"))["starts"]
-    yield
-    cluster.await_epoch(starts, (NOTICE_EPOCHS + 2) * length)
-    with cluster.fault("down", "too old for the rules", nodes=[straggler]):
-        cluster.wait_until("two epochs of the new rules", lambda: cluster.status(others[0])["epoch"] > starts + 1)
-        left = cluster.status(straggler)
-        if "upgrade" not in left["abstains_because"] or cluster.status(others[0])["rules"] != first_rules + 1:
-            raise Stuck(f"the old node did not stop at the switch: {left}")
+    if HAS_NEW_RULES:
+        starts = cluster.wait_until("the notice", lambda: cluster.status(straggler).get("upgrade"))["starts"]
+        yield
+        cluster.await_epoch(starts, (NOTICE_EPOCHS + 2) * length)
+        with cluster.fault("down", "too old for the rules", nodes=[straggler]):
+            cluster.wait_until("two epochs of the new rules", lambda: cluster.status(others[0])["epoch"] > starts + 1)
+            left = cluster.status(straggler)
+            if "upgrade" not in left["abstains_because"] or cluster.status(others[0])["rules"] != first_rules + 1:
+                raise Stuck(f"the old node did not stop at the switch: {left}")
+    else:
+        yield
     install(cluster, [straggler])
     yield
     fetch_as_released()
