@@ -5,6 +5,8 @@ import math
 import re
 import signal
 from collections import Counter
+from datetime import datetime
+from itertools import repeat
 from typing import Any
 
 import verify
@@ -20,9 +22,9 @@ def commands(log: Sealed, *words: str) -> list[Command]:
     return [each for each in log.record.commands if each.status == 0 and tuple(each.words[: len(words)]) == words]
 
 
-def lists_sealed(printed: list[Any], rows: Rows, with_all: bool) -> bool:
+def lists_sealed(printed: list[Any], rows: Rows, with_all: bool, is_released: bool = False) -> bool:
     wanted = [row for row in rows.values() if with_all or row["status"] == "verified"]
-    return len(printed) == len(wanted) and all(map(prints_sealed, printed, wanted))
+    return len(printed) == len(wanted) and all(map(prints_sealed, printed, wanted, repeat(is_released)))
 
 
 def availability(log: Sealed) -> None:
@@ -52,7 +54,7 @@ def fetch(log: Sealed) -> None:
             continue
         rows = log.verdicts.get(epoch, {})
         is_valid = each.sent * 1000 <= log.statements[epoch].valid_until
-        holds = is_valid and lists_sealed(printed["relays"], rows, "--all" in each.words)
+        holds = is_valid and lists_sealed(printed["relays"], rows, "--all" in each.words, each.client == "released")
         log.results.expect("fetch: it prints a valid sealed verdict", holds, str(each))
         if log.record.is_calm(each.sent - 2 * log.record.epoch_s, each.got):
             holds = epoch >= log.newest(each.sent - log.record.deadline_s)
@@ -79,6 +81,9 @@ def follow(log: Sealed) -> None:
             expect("fetch --follow: its file is a sealed verdict or the refusal", holds, story)
             expect("fetch --follow: it never goes back", epoch >= shown, story)
             shown = epoch
+            stated = datetime.fromisoformat(printed["valid_until"]).timestamp()
+            holds = stated == log.statements[epoch].valid_until // 1000
+            expect("fetch --follow: its file states the sealed expiry", holds, story)
             if running_s > 2:
                 is_valid = read_at - 1 <= log.statements[epoch].valid_until / 1000
                 expect("fetch --follow: it withdraws an expired list", is_valid, story)
@@ -178,13 +183,16 @@ def history(log: Sealed) -> None:
 
 
 def recompute(log: Sealed) -> None:
-    asked = 0
-    for each in (each for each in log.record.commands if each.client == "auditor"):
-        if each.words[0] == "export":
-            asked = int(each.option("--epoch") or 0)
-        elif asked in log.statements:
-            holds = verify.digest("verdict", each.output) == log.statements[asked].verdict
-            log.results.expect("Identical: an export recomputes to the sealed verdict", holds, str(each))
+    asked: dict[str, int] = {}
+    for each in (each for each in log.record.commands if each.client.endswith("auditor")):
+        if epoch := each.option("--epoch"):
+            asked[each.client] = int(epoch)
+        if each.words[0] == "recompute" and (statement := log.statements.get(asked[each.client])):
+            holds = verify.digest("verdict", each.output) == statement.verdict
+            if each.option("--file"):
+                log.results.expect("Identical: an export recomputes to the sealed verdict", holds, str(each))
+            elif each.status == 0:
+                log.results.expect("Identical: a download recomputes to the sealed verdict", holds, str(each))
 
 
 def status(log: Sealed) -> None:

@@ -15,14 +15,20 @@ from results import Results
 from sealed import Sealed
 
 LOG = Sealed(Record.load(Path(sys.argv[1])), Results())
+# The plants need two complete epochs in a row, and a verified relay. Any epoch may lack them on a busy machine.
+EPOCH = next(
+    epoch
+    for epoch, rows in LOG.verdicts.items()
+    if epoch - 1 in LOG.verdicts and not LOG.blocks[epoch - 1].changes and rows["n4r0"]["status"] == "verified"
+)
 
 
 def shift(name: str, by: int):
-    return lambda log: setattr(log.blocks[2].header, name, getattr(log.blocks[2].header, name) + by)
+    return lambda log: setattr(log.blocks[EPOCH].header, name, getattr(log.blocks[EPOCH].header, name) + by)
 
 
 def misjudge(**fields):
-    return lambda log: log.verdicts[2]["n4r0"].update(fields)
+    return lambda log: log.verdicts[EPOCH]["n4r0"].update(fields)
 
 
 def log_all_as(late: bool):
@@ -38,8 +44,10 @@ def answer_again(path: str, status: int, body: bytes):
 
 
 def reopen(log: Sealed) -> None:
-    last = log.answers["2"][-1]
-    log.answers["2"].append(replace(last, sent=last.got + 1, got=last.got + 2, body=edited(last.body, final=False)))
+    last = log.answers[str(EPOCH)][-1]
+    log.answers[str(EPOCH)].append(
+        replace(last, sent=last.got + 1, got=last.got + 2, body=edited(last.body, final=False))
+    )
 
 
 def in_public(ending: str, **details):
@@ -58,13 +66,13 @@ PLANTS = {
     "Timely: the cutoff is the lists' median": shift("cutoff", 900),
     "Timely: the next close is an epoch after the nearest whole one": shift("next_close", 6000),
     "Timely: age counts from the close that was due": lambda log: setattr(
-        log.statements[2], "closed_at", log.statements[2].closed_at + 6000
+        log.statements[EPOCH], "closed_at", log.statements[EPOCH].closed_at + 6000
     ),
-    "Complete: complete just if over half report answers": lambda log: log.blocks[2].reports.clear(),
-    "Complete: an incomplete epoch has an empty verdict": lambda log: setattr(log.statements[2], "complete", False),
-    "Lists: tickets are those that f+1 lists name, and reclaims": lambda log: log.blocks[2].nonces.popitem(),
-    "Lists: changes are those that f+1 lists name": lambda log: log.blocks[2].changes.update({3: b""}),
-    "Roster: nobody joins but by a change": lambda log: log.verdicts[1].pop("n4r0"),
+    "Complete: complete just if over half report answers": lambda log: log.blocks[EPOCH].reports.clear(),
+    "Complete: an incomplete epoch has an empty verdict": lambda log: setattr(log.statements[EPOCH], "complete", False),
+    "Lists: tickets are those that f+1 lists name, and reclaims": lambda log: log.blocks[EPOCH].nonces.popitem(),
+    "Lists: changes are those that f+1 lists name": lambda log: log.blocks[EPOCH].changes.update({3: b""}),
+    "Roster: nobody joins but by a change": lambda log: log.verdicts[EPOCH - 1].pop("n4r0"),
     "Roster: a committee is of relays that reported": lambda log: [
         block.reports.pop(place, None) for block in log.blocks.values() for place in (0, 1, 2)
     ],
@@ -72,6 +80,7 @@ PLANTS = {
     "Fields: within_km is 250, 500, 1,000 or empty": misjudge(within_km=300),
     "Fields: score, estimate and radius fit the claim": misjudge(lat=10.0, lon=10.0, radius_km=5),
     "Fields: `since` is the start of the unbroken run": misjudge(since=0),
+    "Fields: directory_size is what the directory states": lambda log: log.sizes.update({EPOCH: 1}),
     "HTTP: an epoch's state never goes back": reopen,
     "HTTP: `late` is what the next block records": log_all_as(True),
     "HTTP: a calm epoch is not logged as late": log_all_as(True),

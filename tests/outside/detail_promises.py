@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate
 
 import verify
+from record import NETWORK_SIZE
 from route_promises import answers, times_in
 from sealed import Sealed, parsed
 
@@ -127,6 +128,15 @@ def fields(log: Sealed) -> None:
         partners = [each["relay"] for each in parsed(exchange.body)["partners"]]
         holds = len(set(partners)) == len(partners) <= 160 and parsed(exchange.body)["relay"] not in partners
         expect("Beacon: partners are distinct, and at most 160", holds, str(exchange))
+
+
+def gauge(log: Sealed) -> None:
+    """Nodes of release 0.4.0 count the directory's rows instead."""
+    last_released = max((each.got for each in log.record.exchanges if each.is_released), default=0)
+    sizes = {NETWORK_SIZE, *(len(note.details["listed"]) for note in log.record.noted("directory"))}
+    for epoch, size in log.sizes.items():
+        holds = size == NETWORK_SIZE if log.close(epoch) > last_released + log.record.epoch_s else size in sizes
+        log.results.expect("Fields: directory_size is what the directory states", holds, f"epoch {epoch}: {size}")
 
 
 def summaries(log: Sealed) -> None:
@@ -258,4 +268,4 @@ def second_machines(log: Sealed) -> None:
         log.results.expect("Roster: a replaced key becomes safe to remove", note.details["said"], str(note))
 
 
-PROMISES = (blocks, committees, fields, summaries, held, public, stores, second_machines)
+PROMISES = (blocks, committees, fields, gauge, summaries, held, public, stores, second_machines)

@@ -1,18 +1,15 @@
 """The faults, and what operators do by the manual. Each takes the network and dice, and undoes what it did."""
 
 import contextlib
-import re
 import shutil
 import signal
 import time
 from collections.abc import Iterator
 from random import Random
 
-from network import PROGRAM, ROOT, run, until
+from network import PROGRAM, run, until
 from nodes import RECOVERY_S, Node, Nodes
-
-RELEASED_RULES = 4
-NEWEST_RULES = int(re.findall(r"kNewestRules\{(\d+)", (ROOT / "src/roster/upgrade.h").read_text())[0])
+from versions import RELEASED_RULES
 
 
 def linger(net: Nodes, dice: Random, most_epochs: float | None = None) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import os
 import sys
 from collections.abc import Callable
 from dataclasses import replace
@@ -17,13 +18,18 @@ def answers(record: Record, ending: str, holding: bytes = b"") -> list[Exchange]
     return [each for each in found if each.path.endswith(ending)]
 
 
+def complete_epoch(record: Record) -> int:
+    """An early one. An incomplete epoch has no findings to alter, and any may be so on a busy machine."""
+    return next(epoch for each in answers(record, "/latest") if (epoch := json.loads(each.body)["epoch"]) > 1)
+
+
 def edited(body: bytes, **fields: Any) -> bytes:
     return json.dumps(json.loads(body) | fields).encode()
 
 
 def flip(route: str, at: int) -> Callable[[Record], None]:
     def plant(record: Record) -> None:
-        exchange = answers(record, f"/2/{route}")[-1]
+        exchange = answers(record, f"/{complete_epoch(record)}/{route}")[-1]
         body = bytearray(exchange.body)
         body[at] ^= 1
         exchange.body = bytes(body)
@@ -48,13 +54,19 @@ def misserve(ending: str, old: bytes, new: bytes) -> Callable[[Record], None]:
     return plant
 
 
+def misdownload(record: Record) -> None:
+    for command in record.commands:
+        if command.client == "far auditor" and command.option("--node"):
+            command.output = command.output.replace(b"DE", b"FR")
+
+
 def seal_alone(record: Record) -> None:
     start = record.noted("start")[0].start
     record.notes.append(Event("apart", [], {"sides": [["n1"]], "since": start}, record.faults[0].start))
 
 
 def leak_a_beacon(record: Record) -> None:
-    exchange = answers(record, "/epochs/2")[-1]
+    exchange = answers(record, f"/epochs/{complete_epoch(record)}")[-1]
     exchange.body = edited(exchange.body, final=False)
 
 
@@ -79,7 +91,8 @@ def merge_late_reports(record: Record) -> None:
 
 
 def lose_a_block(record: Record) -> None:
-    record.exchanges = [each for each in record.exchanges if not each.path.endswith("/2/block")]
+    path = f"/{complete_epoch(record)}/block"
+    record.exchanges = [each for each in record.exchanges if not each.path.endswith(path)]
 
 
 def serve_an_old_latest_after_a_restart(record: Record) -> None:
@@ -119,6 +132,11 @@ def keep_an_expired_list(record: Record) -> None:
         note.details["text"] = first
 
 
+def prolong_a_list(record: Record) -> None:
+    for note in record.noted("followed"):
+        note.details["text"] = edited(note.details["text"], valid_until="2999-01-01T00:00:00Z")
+
+
 def silence_watch(record: Record) -> None:
     for note in record.noted("watched"):
         del note.details["messages"][1:]
@@ -133,6 +151,7 @@ PLANTS = {
     "Identical: states are the sealed ones": flip("state", -3),
     "Identical: clients' files are the sealed ones": flip("update", -9),
     "Identical: an export recomputes to the sealed verdict": misprint("recompute", old=b"DE", new=b"FR"),
+    "Identical: a download recomputes to the sealed verdict": misdownload,
     "Identical: every node tells the same partners": misserve("partners?relay=n1r0", b"10.0.2.1", b"10.0.2.2"),
     "Identical: every node tells the same groups": misserve("/groups.json", b"member", b"dissenter"),
     "Identical: every node tells the same alarms": misserve("/alarms.json", b"[]", b"[{}]"),
@@ -153,6 +172,7 @@ PLANTS = {
     "fetch: it never goes back": roll_fetch_back,
     "fetch: it prints a valid sealed verdict": misprint("fetch", old=b"10.0.1.1", new=b"10.0.1.2"),
     "fetch --follow: it withdraws an expired list": keep_an_expired_list,
+    "fetch --follow: its file states the sealed expiry": prolong_a_list,
     "watch: it tells of every change": silence_watch,
     "explain: its findings are the sealed ones": misprint("explain", old=b"supported", new=b"offline"),
     "history: a relay's past is the sealed one": misprint("history", "relay", old=b"supported", new=b"offline"),
@@ -168,7 +188,7 @@ def violations_with_plant(folder: Path, promise: str) -> int:
 def missed(folder: Path) -> list[str]:
     """The promises whose planted violation the checker did not see."""
     before = check(Record.load(folder)).violations
-    with multiprocessing.Pool(4) as pool:
+    with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
         after = pool.starmap(violations_with_plant, [(folder, promise) for promise in PLANTS])
     return [promise for promise, count in zip(PLANTS, after, strict=True) if count <= len(before[promise])]
 

@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+NETWORK_SIZE = 9000  # What every directory states, though it lists few of them.
+
 
 @dataclass
 class Exchange:

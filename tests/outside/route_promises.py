@@ -3,6 +3,7 @@
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import repeat
 from typing import Any
 from urllib.parse import parse_qsl, urlsplit
 
@@ -62,7 +63,7 @@ def text_verdicts(log: Sealed) -> None:
             filters = parse_qsl(urlsplit(exchange.path).query)
             rows = [row for row in log.verdicts[epoch].values() if all(row[columns[k]] == v for k, v in filters)]
             printed = parsed(exchange.body)["relays"]
-            holds = len(printed) == len(rows) and all(map(prints_sealed, printed, rows))
+            holds = len(printed) == len(rows) and all(map(prints_sealed, printed, rows, repeat(exchange.is_released)))
             log.results.expect("Identical: a verdict's text is the sealed one, filtered", holds, str(exchange))
 
 

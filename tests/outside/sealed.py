@@ -44,6 +44,7 @@ class Sealed:
         self.statements: dict[int, verify.Statement] = {}
         self.blocks: dict[int, Block] = {}
         self.verdicts: dict[int, Rows] = {}  # Of the complete epochs.
+        self.sizes: dict[int, int] = {}  # Their `directory_size`.
         self.tables: dict[bytes | None, bytes] = {}  # By their hashes.
         self.follow_handovers()
         epoch = 0
@@ -141,7 +142,8 @@ class Sealed:
     def take_verdict(self, epoch: int, body: bytes) -> None:
         require(digest("verdict", body) == self.statements[epoch].verdict, "its hash is another")
         if self.statements[epoch].complete:
-            self.verdicts[epoch] = {row["id"]: row for row in decode(verify.Verdict, body).rows}
+            verdict = decode(verify.Verdict, body)
+            self.verdicts[epoch], self.sizes[epoch] = {row["id"]: row for row in verdict.rows}, verdict.directory_size
 
     def check_bundle(self, epoch: int, body: bytes) -> None:
         bundle, statement = decode(verify.Bundle, body), self.statements[epoch]

@@ -6,9 +6,10 @@ import time
 from random import Random
 
 import mishaps as m
-from mishaps import aim, linger, losing_tickets, severed, some
+from mishaps import aim, linger, severed, some
 from network import PROGRAM, run, until
 from nodes import Node, Nodes, public_key
+from versions import HAS_NEW_RULES
 
 
 def others(net: Nodes, nodes: list[Node]) -> list[Node]:
@@ -177,7 +178,7 @@ def copy_many_folders(net: Nodes, dice: Random) -> None:
         time.sleep(dice.uniform(0.5, 3) * net.shape.epoch_s)
         for node in dice.sample(nodes, len(nodes)):
             node.stop(signal.SIGTERM)
-            node.start("--never-restored" if node.program != net.released else "--moved")
+            node.start("--never-restored")
             time.sleep(dice.uniform(0, 2))
 
 
@@ -227,10 +228,13 @@ def change_key(net: Nodes, dice: Random) -> None:
 
 
 def swap_release(net: Nodes, dice: Random) -> None:
-    with losing_tickets(net, dice) as nodes:
+    """If this build has newer rules, two nodes stay behind to hold the notice off."""
+    free = net.hosts[2:] if HAS_NEW_RULES else net.nodes
+    with some(dice, free) as nodes:
         for node in nodes:
-            if node in net.hosts[:2] or m.has_switched(net):  # They hold the notice off.
+            if m.has_switched(net):
                 continue
+            aim(net, dice)
             with net.fault("upgrade", nodes):
                 node.stop(dice.choice([signal.SIGTERM, signal.SIGKILL]))
                 linger(net, dice, dice.choice([0.01, 0.01, 9]))
