@@ -3,7 +3,6 @@
 import argparse
 import multiprocessing
 import os
-import threading
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -11,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import torch
 
-from .frames import MOST_RELAYS, Source
+from .frames import Source
 from .network import Network, name_of
 from .optimiser import Optimiser
 from .worker import News, Worker
@@ -28,25 +27,20 @@ def arguments() -> argparse.Namespace:
     add("--library", type=Path, default=Path("build/libdriftway_frames.so"), help="the target driftway_frames")
     add("--hosts", default="", help="as in driftway-lab arena")
     add("--rtts", default="", help="as in driftway-lab arena")
-    add("--relays", type=int, default=9000, help="in the largest lesson")
+    add("--relays", type=int, nargs="+", default=[9000, 3000], help="in the largest lesson, by worker in turn")
     add("--first-seed", type=int, default=1_000_000_000, help="of the lessons, and of the first weights")
     add("--start", type=Path, help="an earlier fit.pt, in place of random weights")
     add("--seconds", type=float, default=3600, help="how long to fit")
-    add("--rates", type=float, nargs=2, default=[0.005, 0.0003], help="the first and last learning rates")
+    add("--rates", type=float, nargs=2, default=[0.005, 0.0001], help="the first and last learning rates")
     add("--price", type=float, default=1.5, help="of accepting all false claims, if refusing all the honest costs 1")
     add("--bar", type=float, default=0, help="the log odds over which the file believes a claim")
-    add("--attacks", type=float, default=0.2, help="steps of attack by gradient for each gradient of the fit")
-    add("--device", type=torch.device, default="cpu", help="or cuda, with one worker and many threads")
+    add("--attacks", type=float, default=0.1, help="steps of attack by gradient for each gradient of the fit")
     add("--workers", type=int, default=len(os.sched_getaffinity(0)), help="processes, of one core each")
-    add("--threads", type=int, default=0, help="that play lessons for each worker; with none it plays its own")
-    add("--rows", type=int, default=MOST_RELAYS, help="relays in one gradient")
-    add("--gradients", type=int, default=4, help="in one step")
+    add("--gradients", type=int, default=7, help="in one step")
     add("--gigabytes", type=float, default=8, help="of frames that are kept")
     options = parser.parse_args()
-    if not 400 <= options.relays <= min(9000, options.rows):
-        parser.error("--relays must be from 400 to 9,000, and at most --rows")
-    if options.device.type != "cpu" and options.workers != 1:
-        parser.error("a graphics card takes --workers 1")
+    if not all(400 <= relays <= 9000 for relays in options.relays):
+        parser.error("--relays must be from 400 to 9,000")
     return options
 
 
@@ -66,29 +60,26 @@ def report(news: "multiprocessing.Queue[News]") -> str:
 def main() -> None:
     options = arguments()
     options.out.mkdir(parents=True, exist_ok=True)
-    on_cores = options.device.type == "cpu"
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)
-    torch.set_float32_matmul_precision("highest" if on_cores else "high")
-    torch.compiler.set_stance("force_eager" if on_cores else "default")
     torch.manual_seed(options.first_seed)
-    network = Network(options.device)
+    network = Network()
     if options.start:
-        network.load_state_dict(torch.load(options.start, map_location=options.device))
-    source, optimiser = (
-        Source(options.library, options.hosts, options.rtts, options.relays),
-        Optimiser(network, options.gradients),
-    )
+        network.load_state_dict(torch.load(options.start))
+    sources = [Source(options.library, options.hosts, options.rtts, relays) for relays in options.relays]
+    optimiser = Optimiser(network, options.gradients)
     news: multiprocessing.Queue[News] = multiprocessing.Queue()
     began, (first, last) = time.monotonic(), options.rates
 
     def work(number: int) -> None:
-        worker = Worker(options, number, source, optimiser, news)
+        worker = Worker(options, number, sources[number % len(sources)], optimiser, news)
         while True:
             worker.step(first + (last - first) * min(1, (time.monotonic() - began) / options.seconds))
 
-    kind = multiprocessing.get_context("fork").Process if on_cores else threading.Thread
-    workers = [kind(target=work, args=(number,), daemon=True) for number in range(options.workers)]
+    workers = [
+        multiprocessing.get_context("fork").Process(target=work, args=(number,), daemon=True)
+        for number in range(options.workers)
+    ]
     for worker in workers:
         worker.start()
     for part in range(1, REPORTS + 1):
@@ -102,9 +93,6 @@ def main() -> None:
     path = options.out / f"{name_of(file)}.bin"
     path.write_bytes(file)
     print(path, flush=True)
-    for child in multiprocessing.active_children():
-        child.kill()
-    os._exit(0)  # Threads are still playing lessons.
 
 
 main()

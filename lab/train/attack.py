@@ -12,17 +12,12 @@ from .batch import Batch
 from .frames import FALSE, HONEST, PROVED
 from .network import DELAYS, Network
 
-SLANDERED = 6  # In one frame of so many they want the honest refused instead.
 
-
-def attacked(network: Network, library: ctypes.CDLL | None, batch: Batch, share: float) -> Batch:
+def attacked(network: Network, library: ctypes.CDLL, batch: Batch, slanders: bool, share: float) -> Batch:
     """One step, in which this share of their pairs may each become a step slower or quicker."""
     nudges = torch.zeros_like(batch.codes, dtype=torch.float32, requires_grad=True)
     softened = network(batch, library, nudges)[:, 0] / 3  # The loss has no gradient at a liar who is firmly refused.
-    slanders, label = batch.groups[2] % SLANDERED == 1, batch.truth[0]
-    gain = torch.where(
-        slanders, torch.sigmoid(-softened) * (label == HONEST), torch.sigmoid(softened) * (label == FALSE)
-    )
+    gain = torch.sigmoid(-softened if slanders else softened) * (batch.truth[0] == (HONEST if slanders else FALSE))
     (pulls,) = torch.autograd.grad((gain * batch.known[:, PROVED]).sum(), nudges)
 
     def of_both_ends(values: Tensor) -> Tensor:

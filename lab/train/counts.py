@@ -1,4 +1,4 @@
-"""Each relay's sums over its pairs, which are most of the work: one way for processors, and one for graphics cards.
+"""Each relay's sums over its pairs, which are most of the work, by counts.cc.
 
 The gradient of `nudges`, which are zero, says what each pair's delay would gain by being two steps longer.
 """
@@ -11,17 +11,13 @@ from torch import Tensor
 
 from .batch import Batch
 
-FULL = 255 / 256
-
 
 def pointers(*tensors: Tensor, first: tuple[int, ...] = ()) -> ctypes.Array[ctypes.c_int64]:
     assert all(each.is_contiguous() for each in tensors)
     return (ctypes.c_int64 * (len(first) + len(tensors)))(*first, *(each.data_ptr() for each in tensors))
 
 
-class ByLibrary(torch.autograd.Function):
-    """Calls counts.cc."""
-
+class Counts(torch.autograd.Function):
     @staticmethod
     def forward(context: Any, library: ctypes.CDLL, batch: Batch, nudges: Tensor | None, *terms: Tensor) -> Tensor:
         context.graph = pointers(batch.owners, batch.codes, batch.partners, batch.real, first=(len(batch.owners),))
@@ -39,36 +35,3 @@ class ByLibrary(torch.autograd.Function):
         where = ctypes.c_void_p(None if pulls is None else pulls.data_ptr())
         context.library.trace_pairs(context.graph, pointers(*terms, of_counts), pointers(*slopes, of_counts), where)
         return None, None, pulls, *slopes
-
-
-@torch.compile(dynamic=False)
-def shapes_of(codes: Tensor, basis: Tensor, turns: Tensor, nudges: Tensor | None) -> Tensor:
-    """Each pair's four rows of the basis, added up. `turns` is the next row less the one before."""
-    timing = codes & 0x1FF
-    shapes = basis[timing] + basis[512 + (codes >> 9 & 0x7F)] + basis[552 + (codes >> 16 & 0xFF)]
-    shapes = shapes + basis[625 + (codes >> 24)]
-    return shapes if nudges is None else (shapes + nudges[..., None] * turns[timing]).to(basis.dtype)
-
-
-class Heard(torch.autograd.Function):
-    """What each pair's partner says. Its gradient is gathered from the pair's other end, which needs few atomics."""
-
-    @staticmethod
-    def forward(context: Any, speech: Tensor, partners: Tensor, mirrors: Tensor, owners: Tensor) -> Tensor:
-        context.save_for_backward(mirrors, owners)
-        context.shape = speech.shape
-        return speech[partners]
-
-    @staticmethod
-    def backward(context: Any, slopes: Tensor) -> tuple[Tensor, None, None, None]:
-        mirrors, owners = context.saved_tensors
-        sums = slopes.flatten(0, 1)[mirrors].sum(1, dtype=torch.float32)
-        return sums.new_zeros(context.shape).index_add(0, owners, sums).to(slopes.dtype), None, None, None
-
-
-def by_products(batch: Batch, shapes: Tensor, mixes: Tensor, own: Tensor, said: Tensor, credit: Tensor) -> Tensor:
-    def heard(speech: Tensor) -> Tensor:
-        return Heard.apply(speech.to(shapes.dtype), batch.partners, batch.mirrors, batch.owners).float()
-
-    met = ((shapes @ mixes.to(shapes.dtype)).float() + own[batch.owners][:, None] + heard(said)).clamp(0, FULL)
-    return torch.zeros_like(own).index_add(0, batch.owners, (met * heard(credit) * batch.real[..., None]).sum(1))

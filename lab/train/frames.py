@@ -9,9 +9,9 @@ import numpy as np
 import torch
 from torch import Tensor
 
-FACTS, CHUNK, MOST_RELAYS = 22, 16, 9216
+FACTS, MEMORY, CHUNK, MOST_RELAYS = 22, 10, 16, 9216
 MOST_CHUNKS = 6 * MOST_RELAYS
-PROVED = 13  # The fact that its proof still lasts.
+WITNESS, AGE, OFFLINE, PROVED = 5, 3, 7, 13  # Among the facts.
 HONEST, FALSE = 1, 2
 # The 32-bit words of a FrameRelay. The first six are its facts, its label and whether it colludes, a byte each.
 TOWN, COUNTRY, FIRST_CHUNK, EARLIER_ROW, LIE_KM, LINE_US, OPINION, WORDS = range(6, 14)
@@ -31,12 +31,13 @@ class Frame:
     relays: Tensor
     owners: Tensor  # By chunk of pairs.
     pairs: Tensor
-    memory: Tensor | None = None  # By relay: what the network remembered when it last played the frame before.
+    memory: Tensor  # By relay: what the network remembered when it last played the frame before.
     following: "Frame | None" = None
 
 
 class Source:
     def __init__(self, library: Path, hosts: str = "", rtts: str = "", most_relays: int = 9000) -> None:
+        self.most_relays = most_relays
         self.calls = calls = ctypes.CDLL(str(library.resolve()))
         calls.read_syllabus.restype = calls.begin_course.restype = ctypes.c_void_p
         calls.course_name.restype, calls.next_frame.restype = ctypes.c_char_p, ctypes.c_bool
@@ -46,21 +47,19 @@ class Source:
         if not self.syllabus:
             raise SystemExit(1)
 
-    def frames(self, seed: int, device: torch.device, weights: bytes = b"") -> Iterator[Frame]:
-        """The epochs of one lesson. Any number of threads may play one each."""
+    def frames(self, seed: int, weights: bytes = b"") -> Iterator[Frame]:
+        """The epochs of one lesson. With a file of weights, each relay also has its OPINION by the C++."""
         size = ctypes.c_size_t(len(weights))
         course = ctypes.c_void_p(self.calls.begin_course(ctypes.c_uint64(seed), self.syllabus, weights, size))
         if not course:
             return
-        buffer = torch.empty(LAYOUT.itemsize, dtype=torch.uint8, pin_memory=device.type == "cuda")
-        written = buffer.numpy().view(LAYOUT)[0]
+        buffer = np.empty(1, LAYOUT)
         try:
-            while self.calls.next_frame(course, ctypes.c_void_p(buffer.data_ptr())):
+            while self.calls.next_frame(course, ctypes.c_void_p(buffer.ctypes.data)):
+                written, name = buffer[0], self.calls.course_name(course).decode()
                 relays, chunks = written["counts"]
                 parts = written["relays"][:relays], written["owners"][:chunks], written["pairs"][:chunks]
-                rows, owners, pairs = (torch.from_numpy(part).to(device, copy=True) for part in parts)
-                for each in (rows, owners, pairs) if device.type == "cuda" else ():
-                    each.record_stream(torch.cuda.default_stream())
-                yield Frame(self.calls.course_name(course).decode(), rows, owners, pairs)
+                rows, owners, pairs = map(torch.tensor, parts)
+                yield Frame(name, rows, owners, pairs, torch.zeros(relays, MEMORY))
         finally:
             self.calls.end_course(course)

@@ -4,7 +4,7 @@ import torch
 from torch import Tensor
 from torch.nn.functional import smooth_l1_loss, softplus
 
-from .batch import MOST_FRAMES, Batch
+from .batch import Batch
 from .frames import FALSE, HONEST, PROVED
 
 FEWEST_FALSE = 60  # Fewer false claims count as so many.
@@ -12,12 +12,11 @@ SIDE = 0.1
 
 
 def by_frame(batch: Batch, columns: list[Tensor]) -> Tensor:
-    members = batch.groups[2] == torch.arange(MOST_FRAMES, device=batch.known.device)[:, None]
+    members = batch.groups[2] == torch.arange(batch.frames)[:, None]
     return torch.stack(columns) @ members.float().T
 
 
-@torch.compile(dynamic=False)
-def loss_of(batch: Batch, opinions: Tensor, price: Tensor) -> tuple[Tensor, Tensor]:
+def loss_of(batch: Batch, opinions: Tensor, price: float) -> tuple[Tensor, Tensor]:
     """The loss, and by frame: its main part, and the shares of the honest proved and verified and of the false.
 
     The proof refuses the unproved anyway, so they matter only a little, as witnesses. An honest one matters least,

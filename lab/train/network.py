@@ -7,13 +7,14 @@ import torch
 from torch import Tensor
 from torch.nn.functional import hardtanh, linear
 
-from .batch import MEMORY, Batch
-from .counts import FULL, ByLibrary, by_products, shapes_of
-from .frames import FACTS
+from .batch import Batch
+from .counts import Counts
+from .frames import AGE, FACTS, MEMORY
 
 ROUNDS, STATE, COUNTS, HIDDEN, VOTES_OF, OUTPUTS = 5, 64, 64, 96, (16, 8, 8), MEMORY // 2
 VOTES = sum(VOTES_OF)
 DISTANCES, DELAYS = 16, 32
+FULL = 255 / 256
 Layers = dict[str, Tensor]
 
 
@@ -53,36 +54,29 @@ def log_of_count(count: Tensor) -> Tensor:
 
 
 def through(w: Layers, name: str, values: Tensor, most: float | None = None) -> Tensor:
-    """From 0 to `most`, if that is given. The integers also end at 16 either way, which no fit comes near."""
+    """From 0 to `most`, if that is given. In integers a relay's own term and its speech also end at 16 either way."""
     sums = linear(values, w[name], w[name + "_bias"])
     return sums if most is None else hardtanh(sums, 0, most)
 
 
-def speak(w: Layers, state: Tensor) -> tuple[Tensor, Tensor, Tensor, Tensor]:
+def speak(w: Layers, state: Tensor, batch: Batch) -> tuple[Tensor, Tensor, Tensor, Tensor]:
     x = normalised(state)
-    return x, through(w, "listener", x), through(w, "speaker", x), through(w, "credit", x, FULL)
+    return x, through(w, "listener", x), through(w, "speaker", x), through(w, "credit", x, FULL) * batch.present
 
 
-def change(w: Layers, x: Tensor, heard: Tensor, groups: Tensor) -> Tensor:
+def change(w: Layers, x: Tensor, heard: Tensor, batch: Batch) -> Tensor:
     counts = [heard]
-    for group, votes, scale in zip(groups, through(w, "vote", x, FULL).split(VOTES_OF, 1), (1, 1, 64), strict=True):
+    levels = (through(w, "vote", x, FULL) * batch.present).split(VOTES_OF, 1)
+    for group, votes, scale in zip(batch.groups, levels, (1, 1, 64), strict=True):
         sums = votes.new_zeros(len(votes), votes.shape[1]).index_add_(0, group, votes, alpha=1 / scale)
         counts.append(sums.index_select(0, group))
     return through(w, "down", through(w, "up", torch.cat([x, *map(log_of_count, counts)], 1), 16))
 
 
-@torch.compile(dynamic=False)
-def round_by_products(w: Layers, state: Tensor, batch: Batch, shapes: Tensor) -> Tensor:
-    x, *speech = speak(w, state)
-    return state + change(w, x, by_products(batch, shapes, w["tables"].T, *speech), batch.groups)
-
-
 class Network(torch.nn.Module):
-    def __init__(self, device: torch.device) -> None:
+    def __init__(self) -> None:
         super().__init__()
-        self.basis = torch.block_diag(*bases()).to(device)
-        self.narrow = self.basis.to(torch.bfloat16 if device.type == "cuda" else torch.float32)
-        self.turns = self.narrow.roll(-1, 0) - self.narrow.roll(1, 0)
+        self.basis = torch.block_diag(*bases())
         self.w = torch.nn.ParameterDict()
         self.add("first", 1, FACTS + MEMORY, STATE, 1.5)
         self.add("tables", ROUNDS, self.basis.shape[1], COUNTS, 1.5, bias=None)
@@ -93,30 +87,24 @@ class Network(torch.nn.Module):
         self.add("up", ROUNDS, STATE + COUNTS + VOTES, HIDDEN, 1)
         self.add("down", ROUNDS, HIDDEN, STATE, 0.6)
         self.add("last", 1, STATE, OUTPUTS, 0.5)
-        self.to(device)
 
     def add(self, name: str, count: int, inputs: int, outputs: int, gain: float, bias: float | None = 0) -> None:
         self.w[name] = torch.nn.Parameter(torch.randn(count, outputs, inputs) * gain / inputs**0.5)
         if bias is not None:
             self.w[name + "_bias"] = torch.nn.Parameter(torch.full((count, outputs), float(bias)))
 
-    def forward(self, batch: Batch, library: ctypes.CDLL | None, nudges: Tensor | None = None) -> Tensor:
-        """Without the library it goes by products of matrices, as suits a graphics card."""
+    def forward(self, batch: Batch, library: ctypes.CDLL, nudges: Tensor | None = None) -> Tensor:
         state = batch.known @ self.w["first"][0].T + self.w["first_bias"]
         rounds = {name: each.unbind() for name, each in self.w.items() if len(each) == ROUNDS}
-        shapes = None if library else shapes_of(batch.codes, self.narrow, self.turns, nudges)
         for w in ({name: each[number] for name, each in rounds.items()} for number in range(ROUNDS)):
-            if shapes is not None:
-                state = round_by_products(w, state, batch, shapes)
-                continue
-            x, *speech = speak(w, state)
-            heard = ByLibrary.apply(library, batch, nudges, self.basis @ w["tables"].T, *speech)
-            state = state + change(w, x, heard, batch.groups)
+            x, *speech = speak(w, state, batch)
+            heard = Counts.apply(library, batch, nudges, self.basis @ w["tables"].T, *speech)
+            state = state + change(w, x, heard, batch)
         return (normalised(state) @ self.w["last"][0].T + self.w["last_bias"]).clamp(-16, 16)
 
     def file(self, bar: float) -> bytes:
         """As src/rule/weights.h lays it out. A claim is believed if its log odds are over `bar`."""
-        w = {name: each.detach().cpu().clone() for name, each in self.w.items()}
+        w = {name: each.detach().clone() for name, each in self.w.items()}
         w["last_bias"][0, 0] -= bar
 
         def layer(name: str, number: int = 0) -> list[Tensor]:
@@ -124,7 +112,7 @@ class Network(torch.nn.Module):
 
         parts = layer("first")
         for number in range(ROUNDS):
-            parts.append(self.basis.cpu() @ w["tables"][number].T * 256)
+            parts.append(self.basis @ w["tables"][number].T * 256)
             parts += [
                 x for name in ("listener", "speaker", "credit", "vote", "up", "down") for x in layer(name, number)
             ]
@@ -135,7 +123,7 @@ class Network(torch.nn.Module):
 def next_memory(batch: Batch, opinions: Tensor) -> Tensor:
     now = (opinions * 16).round().clamp(-127, 127)
     mean = ((3 * 64 * batch.known[:, FACTS + OUTPUTS :] + now + 2) / 4).floor()
-    is_new = batch.known[:, 3:4] == 0
+    is_new = batch.known[:, AGE, None] == 0
     return torch.cat([now, torch.where(is_new, now, mean)], 1)
 
 
