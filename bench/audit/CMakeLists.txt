@@ -1,1 +1,1 @@
-driftway_benchmark(audit driftway_lab_world driftway_files)
+driftway_benchmark(audit driftway_lab_world driftway_files driftway_rule)

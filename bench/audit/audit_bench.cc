@@ -7,18 +7,21 @@
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
 #include "lab/world/plot.h"
+#include "rule/inherit.h"
+#include "rule/rule5.h"
 
 namespace driftway {
 namespace {
 
 struct Inputs {
+  Scenario scenario;
   LatencyModel model = LatencyModel::built_in();
   std::vector<rule4::Subject> subjects;
   rule4::Draw draw;
   Measurements measurements;
 
-  explicit Inputs(const benchmark::State& state) {
-    const Scenario scenario = first_scenario({.relays = static_cast<std::uint32_t>(state.range(0))});
+  explicit Inputs(const benchmark::State& state)
+      : scenario(first_scenario({.relays = static_cast<std::uint32_t>(state.range(0))})) {
     subjects = scenario.founders();
     const auto measure = [&](Epoch epoch) {
       draw = rule4::draw(subjects, hash_of("beacon", epoch));
@@ -45,6 +48,16 @@ void verdict(benchmark::State& state) {
   loop_threads = 1;
 }
 
+// In the epoch after a switch from version 4.
+void verdict5(benchmark::State& state) {
+  const Inputs in(state);
+  const std::vector<rule5::Subject> subjects = rule5::inherited(in.subjects);
+  const rule5::Draw draw = rule5::draw(subjects, {});
+  const Measurements measurements = in.scenario.measure(draw.schedule, Epoch{2});
+  while (state.KeepRunning())
+    benchmark::DoNotOptimize(rule5::judge(in.model, rule5::Weights::shipped(), subjects, draw, measurements, Epoch{2}));
+}
+
 void round_trips_csv(benchmark::State& state) {
   const Inputs in(state);
   CsvWriter writer;
@@ -66,6 +79,7 @@ void by_relays(benchmark::internal::Benchmark* timed) {
 
 BENCHMARK(schedule)->Apply(by_relays);
 BENCHMARK(verdict)->ArgsProduct({{900, 9000, 90'000}, {1, 2, 6}})->UseRealTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(verdict5)->Apply(by_relays)->Arg(30'000);
 BENCHMARK(round_trips_csv)->Apply(by_relays);
 
 }  // namespace

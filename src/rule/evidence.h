@@ -12,6 +12,8 @@ namespace driftway::rule5 {
 using Ticks = std::int32_t;  // In RoundTrip::kUnit.
 inline constexpr Ticks kMs = Milliseconds{1} / RoundTrip::kUnit;
 inline constexpr std::int32_t kFalseKm = 1000;
+inline constexpr std::int32_t kProofKm = kFalseKm - 30;  // Both claims are rounded, and so is the time.
+inline constexpr std::int32_t kVouchingKm = 500;         // No true time from farther off is quick enough.
 
 // The model's fastest curve, both ways.
 class Curve {
@@ -41,6 +43,7 @@ struct Timing {
     if (!theirs.answered() || !own.answered()) return (own.answered() ? own : theirs).unmarked();
     return {std::max(theirs.unmarked().units, own.unmarked().units)};
   }
+  bool has_silence() const { return theirs.units == RoundTrip::kNoAnswer || own.units == RoundTrip::kNoAnswer; }
   bool beats_light() const;  // By the partner's report, even if both claims are a little off.
 };
 
@@ -63,6 +66,12 @@ class Evidence {
 
   // Why no witness could get it verified: kOutsideCountry, kOffline, kContradicted or kTooFewWitnesses.
   std::optional<Reason> bar(std::uint32_t relay) const { return bars_[relay]; }
+  bool may_speak(std::uint32_t relay) const { return record(relay).witness && !bar(relay); }
+
+  // Whether a time from so far off shows its other end to be within kProofKm of its claim.
+  bool is_quick(std::int32_t km, RoundTrip time) const {
+    return km <= kVouchingKm && km + curve.reach_km(time) <= kProofKm;
+  }
 
   const Curve curve;
   const std::span<const Subject> subjects;

@@ -80,6 +80,8 @@ std::vector<bool> proved_towns(const Hearing& hearing) {
 
 // A relay that stands on an earlier epoch's proof has no basis in this one.
 void state_support(const Hearing& hearing, const std::vector<bool>& proved, std::uint32_t relay, Finding& finding) {
+  finding.within_km = kFarthest.value;
+  if (!hearing.proof.proves(relay)) return;
   ByPartner<std::int32_t> bounds;
   for (const Timing timing : hearing.evidence.timings_of(relay)) {
     const std::int32_t within = hearing.proof.within_km(relay, timing);
@@ -87,10 +89,8 @@ void state_support(const Hearing& hearing, const std::vector<bool>& proved, std:
     bounds.push_back(within);
     const bool is_outside = timing.km > kNextTownKm && proved[hearing.evidence.town_of(timing.partner)];
     finding.basis = std::max(finding.basis, is_outside ? Basis::kOtherPlaces : Basis::kOwnTown);
-    finding.margin += within <= kClearingKm ? 1 : 0;
+    finding.margin += within <= kFirstProofKm ? 1 : 0;
   }
-  finding.within_km = kFarthest.value;
-  if (bounds.empty()) return;
   const auto fifth = bounds.begin() + std::ssize(bounds) / 5;  // More than the colluders' share.
   std::ranges::nth_element(bounds, fifth);
   finding.within_km = *fifth <= 250 ? 250 : *fifth <= 500 ? 500 : kFalseKm;

@@ -5,6 +5,9 @@
 namespace driftway::rule5 {
 namespace {
 
+// Of a witness that is heard. So one lucky epoch frees no crowd that was long refused, and yet every refusal can end.
+constexpr int kMostDebt = 6;
+
 // A pair with both families in common was timed on both, and its time is the slower, unless IPv6 was silent. One friend
 // must not add an address, so each takes a third of the relay's provers, and IPv6 most of all who tried it.
 Families families_proved(const Hearing& hearing, std::uint32_t relay) {
@@ -28,13 +31,12 @@ Families families_proved(const Hearing& hearing, std::uint32_t relay) {
 
 Repute next_repute(const Hearing& hearing, std::uint32_t relay) {
   const Standing& standing = hearing.evidence.subjects[relay].standing;
-  const bool is_barred = hearing.evidence.bar(relay).has_value();
   Repute repute = standing.repute;
-  const Families proved = is_barred ? 0 : families_proved(hearing, relay);
+  const Families proved = hearing.proof.proves(relay) ? families_proved(hearing, relay) : 0;
   if (proved != 0) repute.proved_on = proved;
   repute.proof_left = proof_left_after(repute.proof_left, proved != 0, hearing.proof.footing(relay));
-  if (!is_barred) repute.refusals = hearing.is_believed(relay) ? 0 : std::min(repute.refusals + 1, int{kPatience});
-  repute.trusted &= repute.refusals < kPatience && hearing.records[relay].witness;
+  if (hearing.records[relay].streak > 0)
+    repute.debt = std::clamp(repute.debt + (hearing.is_believed(relay) ? -1 : 1), 0, 2 * kMostDebt);
   repute.memory = memory_with(standing, hearing.opinions[relay]);
   return repute;
 }
@@ -47,7 +49,8 @@ Hearing::Hearing(const Evidence& heard, const Weights& weights)
       records(proof.next_records()),
       opinions(opinions_of(weights, heard.subjects, heard.draw.schedule, inputs_of(heard, proof, records))) {
   proof = proof.believing(map_indices(evidence.size(), [&](std::uint32_t relay) -> std::uint8_t {
-    return evidence.subjects[relay].standing.repute.trusted && is_believed(relay);
+    const Repute& repute = evidence.subjects[relay].standing.repute;
+    return repute.trusted && repute.debt <= kMostDebt && is_believed(relay);
   }));
   reputes = map_indices(evidence.size(), [&](std::uint32_t relay) { return next_repute(*this, relay); });
 }

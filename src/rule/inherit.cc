@@ -19,7 +19,7 @@ Standing standing_after(const rule4::Subject& subject) {
   if (old.tag == 0) return standing;  // It has yet to be judged.
   const bool is_sound = old.seated && !old.moved && old.misses == 0;
   standing.age = Standing::kOldest;
-  standing.record.was_proved = old.seated;
+  if (!is_sound) standing.record.anchor.reset();
   standing.record.streak = is_sound ? kProbation : 0;
   standing.repute = {
       .trusted = is_sound, .verified_since = old.verified_since, .memory = is_sound ? kGoodMemory : kBadMemory};

@@ -9,8 +9,8 @@
 
 namespace driftway::rule5 {
 
-// Each relay keeps its pairs' past. A witness stays one, and is taken to be at its claim, as a founder is. It is
-// trusted only if version 4 last verified it, and it had not moved. Others must be verified three times first.
+// Each relay keeps its pairs' past, and a witness stays one. If version 4 last verified it, and it had not moved, it is
+// taken to be at its claim, as a founder is. Any other can dissent, but proves nobody until it has been proved itself.
 std::vector<Subject> inherited(std::span<const rule4::Subject> roster);
 
 }  // namespace driftway::rule5

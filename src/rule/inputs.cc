@@ -85,8 +85,8 @@ std::vector<PairCode> pair_codes(const Evidence& evidence, std::span<const std::
   return codes;
 }
 
-std::array<std::int8_t, kFacts> facts_of(const Evidence& evidence, const Proof& proof, std::uint32_t relay,
-                                         const Record& next, std::int64_t witnesses) {
+Facts facts_of(const Evidence& evidence, const Proof& proof, std::uint32_t relay, const Record& next,
+               std::int64_t witnesses) {
   const Standing& standing = evidence.subjects[relay].standing;
   const Footing& footing = proof.footing(relay);
   int partners = 0;
@@ -94,7 +94,7 @@ std::array<std::int8_t, kFacts> facts_of(const Evidence& evidence, const Proof& 
   int provers = 0;
   bool filed = false;
   for (const Timing timing : evidence.timings_of(relay)) {
-    ++partners;
+    partners += evidence.bar(timing.partner) != Reason::kOffline || evidence.record(timing.partner).witness ? 1 : 0;
     answers += timing.theirs.answered() ? 1 : 0;
     provers += proof.within_km(relay, timing) <= kProofKm ? 1 : 0;
     filed |= timing.own.asked();

@@ -20,11 +20,15 @@ struct PairCode {
 
 inline constexpr std::size_t kFacts = 22;
 inline constexpr int kWholeFact = 64;
+using Facts = std::array<std::int8_t, kFacts>;
+
+// It is offline, and no witness. Such keys cost nothing, so they count for nothing.
+inline bool is_phantom(const Facts& facts) { return facts[7] > facts[5]; }
 
 struct Inputs {
-  std::vector<PairCode> pairs;                         // In step with Schedule::partners.
-  std::vector<std::array<std::int8_t, kFacts>> facts;  // By relay.
-  std::vector<std::array<std::uint32_t, 2>> groups;    // By relay: its town, and its country as a number from 0.
+  std::vector<PairCode> pairs;                       // In step with Schedule::partners.
+  std::vector<Facts> facts;                          // By relay.
+  std::vector<std::array<std::uint32_t, 2>> groups;  // By relay: its town, and its country as a number from 0.
 };
 
 // `records` are the proof's next ones.

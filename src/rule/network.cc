@@ -12,11 +12,10 @@ constexpr std::int32_t kOne = 256;
 constexpr int kWeightBits = 10;
 constexpr std::int16_t kFullCount = kOne - 1;  // So that a product of two fits in 16 bits.
 constexpr std::int32_t kLargestValue = 16 * kOne;
-constexpr std::int32_t kLargestState = 127 * kOne;
 static_assert(kMostPartners * kFullCount <= UINT16_MAX && 4 * Weights::kLargest + 2 * kLargestValue <= INT16_MAX);
 static_assert(std::int64_t{Weights::kLargest} * kLargestValue * (Weights::kHidden + 1) <= INT32_MAX);
 
-using State = Vector<Weights::kState>;
+using State = std::array<std::int32_t, Weights::kState>;
 using Counts = Vector<Weights::kCounts>;
 using Votes = Vector<Weights::kVotes>;
 
@@ -27,8 +26,7 @@ struct Speech {
 };
 
 template <std::size_t In, std::size_t Out>
-Vector<Out> through(const Layer<In, Out>& layer, const Vector<In>& in, std::int32_t least = -kLargestValue,
-                    std::int32_t most = kLargestValue) {
+std::array<std::int32_t, Out> sums_of(const Layer<In, Out>& layer, const Vector<In>& in) {
   std::array<std::int32_t, Out> sums;
   for (std::size_t row = 0; row < Out; ++row) {
     std::int32_t sum = 1 << (kWeightBits - 1);
@@ -36,19 +34,27 @@ Vector<Out> through(const Layer<In, Out>& layer, const Vector<In>& in, std::int3
     for (std::size_t k = 0; k < In; ++k) sum += layer.rows[row][k] * in[k];
     sums[row] = sum;
   }
+  for (std::size_t row = 0; row < Out; ++row) sums[row] = (sums[row] >> kWeightBits) + layer.bias[row];
+  return sums;
+}
+
+template <std::size_t In, std::size_t Out>
+Vector<Out> through(const Layer<In, Out>& layer, const Vector<In>& in, std::int32_t least = -kLargestValue,
+                    std::int32_t most = kLargestValue) {
+  const std::array<std::int32_t, Out> sums = sums_of(layer, in);
   Vector<Out> out;
-  for (std::size_t row = 0; row < Out; ++row)
-    out[row] = static_cast<std::int16_t>(std::clamp((sums[row] >> kWeightBits) + layer.bias[row], least, most));
+  for (std::size_t row = 0; row < Out; ++row) out[row] = static_cast<std::int16_t>(std::clamp(sums[row], least, most));
   return out;
 }
 
 // Divides by the root of the mean square, so no value is left over 8.
-State normalised(State state) {
+Vector<Weights::kState> normalised(const State& state) {
   std::int64_t squares = Weights::kState * square(kOne) / 100;
-  for (const std::int16_t value : state) squares += value * value;
-  const auto scale = static_cast<std::int32_t>((std::uint64_t{8 * kOne} << 16) / square_root(squares));
-  for (std::int16_t& value : state) value = static_cast<std::int16_t>((value * scale + (1 << 15)) >> 16);
-  return state;
+  for (const std::int32_t value : state) squares += square(value);
+  const auto scale = static_cast<std::int32_t>((std::uint64_t{8 * kOne} << 18) / square_root(squares));
+  Vector<Weights::kState> out;
+  for (std::size_t k = 0; k < out.size(); ++k) out[k] = static_cast<std::int16_t>((state[k] * scale + (1 << 17)) >> 18);
+  return out;
 }
 
 // Half of the logarithm of a count plus a quarter, less a half.
@@ -58,14 +64,14 @@ std::int16_t log_of_count(std::uint32_t count) {
 }
 
 DRIFTWAY_WIDEST void speak(const Weights::Round& round, const State& state, Speech& speech, Votes& votes) {
-  const State input = normalised(state);
+  const auto input = normalised(state);
   speech = {through(round.speaker, input), through(round.credit, input, 0, kFullCount)};
   votes = through(round.vote, input, 0, kFullCount);
 }
 
 DRIFTWAY_WIDEST void listen(const Weights::Round& round, std::span<const RelayIndex> partners, const PairCode* codes,
                             const Speech* speeches, const std::int16_t* logs, const Votes& polled, State& state) {
-  const State input = normalised(state);
+  const auto input = normalised(state);
   const Counts own = through(round.listener, input);
   std::array<std::uint16_t, Weights::kCounts> counts{};
   for (const RelayIndex partner : partners) __builtin_prefetch(&speeches[partner.value]);
@@ -85,9 +91,8 @@ DRIFTWAY_WIDEST void listen(const Weights::Round& round, std::span<const RelayIn
   auto* const heard = std::ranges::copy(input, all.data()).out;
   std::ranges::copy(polled,
                     std::ranges::transform(counts, heard, [&](std::uint16_t count) { return logs[count]; }).out);
-  const State change = through(round.down, through(round.up, all, 0));
-  for (std::size_t k = 0; k < Weights::kState; ++k)
-    state[k] = static_cast<std::int16_t>(std::clamp(state[k] + change[k], -kLargestState, kLargestState));
+  const State change = sums_of(round.down, through(round.up, all, 0));
+  for (std::size_t k = 0; k < Weights::kState; ++k) state[k] += change[k];
 }
 
 // Replaces each relay's votes by the logarithms of their sums over its town, its country and the world.
@@ -120,13 +125,17 @@ std::vector<Opinion> opinions_of(const Weights& weights, std::span<const Subject
     const auto widened = [](std::int8_t value) { return static_cast<std::int16_t>(value * (kOne / kWholeFact)); };
     auto* const rest = std::ranges::transform(inputs.facts[relay], known.data(), widened).out;
     std::ranges::transform(subjects[relay].standing.repute.memory, rest, widened);
-    return through(weights.first, known);
+    return sums_of(weights.first, known);
   });
   std::vector<Speech> speeches(subjects.size());
   std::vector<Votes> votes(subjects.size());
   for (const Weights::Round& round : weights.rounds) {
-    for_each_index(states.size(),
-                   [&](std::uint32_t relay) { speak(round, states[relay], speeches[relay], votes[relay]); });
+    for_each_index(states.size(), [&](std::uint32_t relay) {
+      if (is_phantom(inputs.facts[relay]))
+        votes[relay] = {};
+      else
+        speak(round, states[relay], speeches[relay], votes[relay]);
+    });
     poll(inputs, votes);
     for_each_index(states.size(), [&](std::uint32_t relay) {
       listen(round, schedule.partners_of({relay}), inputs.pairs.data() + schedule.first[relay], speeches.data(),

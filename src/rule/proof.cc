@@ -7,61 +7,21 @@
 namespace driftway::rule5 {
 namespace {
 
-constexpr Ticks kGoodLine = 5 * kMs;  // A witness with a slower one would find everybody far.
+constexpr std::array kCirclesKm = {50, 100, 200, 300, kVouchingKm};
+constexpr std::int32_t kTellingKm = 300;  // From farther off, a usual route is too slow to agree.
+constexpr std::int32_t kDirectKm = 200;   // Beyond it, honest towns often have only a roundabout route.
+constexpr Ticks kLeeway = 5 * kMs / 2;    // Between a town's best route to a relay and its usual one.
 
-// A third of the witnesses. But one cannot split a town, and no flood of keys outnumbers 150.
-std::uint32_t dissenters_to_split(std::uint32_t witnesses) { return std::clamp((witnesses + 2) / 3, 2U, 150U); }
+// The witnesses at about one distance. Each who agrees counts 2, and each who does not counts -1.
+struct Circle {
+  std::int32_t within_km = kFalseKm;
+  int proving = 0;
+  int allowing = 0;
+};
 
-bool is_quick(const Evidence& evidence, std::int32_t km, RoundTrip time) {
-  return km <= kVouchingKm && km + evidence.curve.reach_km(time) <= kProofKm;
-}
-
-bool may_speak(const Evidence& evidence, std::uint32_t relay) {
-  return evidence.record(relay).witness && !evidence.bar(relay);
-}
-
-// Only witnesses who call somebody quick are counted, since only they could prove anything. That leaves out the slow
-// and the absent.
-Footing footing_of(const Evidence& evidence, std::uint32_t relay, std::span<const std::uint8_t> vouches) {
-  Footing footing{.line = RoundTrip::kSlowest};
-  int quick = 0;
-  int far = 0;
-  for (const Timing timing : evidence.timings_of(relay)) {
-    const RoundTrip time = timing.slower();
-    if (time.answered()) footing.line = std::min(footing.line, time.units - evidence.curve.fastest(timing.km));
-    if (vouches[timing.partner] == 0 || evidence.town_of(timing.partner) != evidence.town_of(relay)) continue;
-    const bool is_silent = timing.theirs.units == RoundTrip::kNoAnswer || timing.own.units == RoundTrip::kNoAnswer;
-    if (is_silent || time.answered()) ++(!is_silent && is_quick(evidence, timing.km, time) ? quick : far);
-  }
-  const bool can_tell = may_speak(evidence, relay) && footing.line <= kGoodLine && quick + far > 0;
-  footing.dissents = can_tell ? far > quick : evidence.record(relay).dissents;
-  footing.estranged = far > quick || footing.dissents;
-  return footing;
-}
-
-std::vector<Footing> footings_of(const Evidence& evidence) {
-  const auto vouches = map_indices(evidence.size(), [&](std::uint32_t relay) -> std::uint8_t {
-    const auto calls_quick = [&](const Timing& timing) { return is_quick(evidence, timing.km, timing.own); };
-    return may_speak(evidence, relay) && std::ranges::any_of(evidence.timings_of(relay), calls_quick);
-  });
-  auto footings =
-      map_indices(evidence.size(), [&](std::uint32_t relay) { return footing_of(evidence, relay, vouches); });
-  std::vector<std::uint32_t> witnesses(evidence.draw.towns.size());
-  std::vector<std::uint32_t> dissenters(witnesses.size());
-  std::vector<bool> needs_ipv4(witnesses.size());  // Some witness cannot time one that has only IPv6.
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    if (!evidence.record(relay).witness) continue;
-    const std::uint32_t town = evidence.town_of(relay);
-    ++witnesses[town];
-    dissenters[town] += footings[relay].dissents ? 1 : 0;
-    if (evidence.subjects[relay].families == kIpv4) needs_ipv4[town] = true;
-  }
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    const std::uint32_t town = evidence.town_of(relay);
-    footings[relay].in_split_town = dissenters[town] >= dissenters_to_split(witnesses[town]);
-    footings[relay].estranged |= needs_ipv4[town] && evidence.subjects[relay].families == kIpv6;
-  }
-  return footings;
+// With room for a route that beats the curve, or a second lie could begin where such a first one ended.
+std::int32_t safe_reach_km(const Curve& curve, RoundTrip time) {
+  return curve.reach_km(time) * kFalseKm / kFirstProofKm;
 }
 
 // Rounded up, so that no chain gains by rounding either.
@@ -98,31 +58,60 @@ Proof Proof::believing(std::span<const std::uint8_t> believed) const {
 void Proof::clear_witnesses() {
   for (std::uint32_t relay = 0; relay < evidence_->size(); ++relay) {
     const Footing& footing = footings_[relay];
-    if (voices_[relay] == Voice::kNone || !may_speak(*evidence_, relay)) {
+    if (voices_[relay] == Voice::kNone || !evidence_->may_speak(relay)) {
       voices_[relay] = Voice::kNone;
     } else if (footing.in_doubt()) {
       voices_[relay] = footing.estranged ? Voice::kEstranged : Voice::kOutsideTown;
     }
   }
   voices_ = map_indices(evidence_->size(), [&](std::uint32_t relay) {
-    const bool is_cleared = is_believed(relay) && footings_[relay].in_doubt() && within_km(relay) <= kClearingKm;
+    const bool is_cleared = is_believed(relay) && footings_[relay].in_doubt() && find_within_km(relay) <= kProofKm;
     return is_cleared ? Voice::kFull : voices_[relay];
   });
+  within_km_ = map_indices(evidence_->size(), [&](std::uint32_t relay) { return find_within_km(relay); });
+}
+
+bool Proof::is_heard(std::uint32_t relay, const Timing& timing) const {
+  if (timing.km > kVouchingKm) return false;
+  const Voice voice = voices_[timing.partner];
+  const bool is_neighbour = evidence_->town_of(timing.partner) == evidence_->town_of(relay);
+  if (!is_neighbour && timing.km > kNextTownKm) return voice >= Voice::kOutsideTown;
+  return voice == Voice::kFull && (is_neighbour || !footings_[relay].in_split_town);
 }
 
 std::int32_t Proof::within_km(std::uint32_t relay, const Timing& timing) const {
-  const Voice voice = voices_[timing.partner];
-  const bool is_heard = voice == Voice::kFull || (voice == Voice::kOutsideTown && timing.km > kNextTownKm &&
-                                                  evidence_->town_of(timing.partner) != evidence_->town_of(relay));
-  if (!is_heard || timing.km > kVouchingKm || timing.km + slack_km_[timing.partner] >= kFalseKm) return kFalseKm;
+  if (!is_heard(relay, timing) || timing.km + slack_km_[timing.partner] >= kFalseKm) return kFalseKm;
   return timing.km + evidence_->curve.reach_km(timing.theirs);
 }
 
-std::int32_t Proof::within_km(std::uint32_t relay) const {
-  std::int32_t least = kFalseKm;
-  if (evidence_->bar(relay)) return least;
-  for (const Timing timing : evidence_->timings_of(relay)) least = std::min(least, within_km(relay, timing));
-  return least;
+// A friend's word alone must not do. So a witness counts only if a third of those who are about as near as it, or
+// nearer, come close to proving as much. And friends can claim a spot beside a town, so in each wider circle a third
+// must still get a time that such a line would give. Those whose own lines are slow may agree, and cannot disagree.
+std::int32_t Proof::find_within_km(std::uint32_t relay) const {
+  if (evidence_->bar(relay)) return kFalseKm;
+  const Curve& curve = evidence_->curve;
+  const std::int32_t most_km = evidence_->record(relay).anchor ? kProofKm : kFirstProofKm;
+  std::array<Circle, kCirclesKm.size()> circles;
+  for (const Timing timing : evidence_->timings_of(relay)) {
+    if (!is_heard(relay, timing) || !timing.theirs.asked()) continue;
+    Circle& circle = circles[std::ranges::count_if(kCirclesKm, [&](std::int32_t km) { return km < timing.km; })];
+    circle.within_km = std::min(circle.within_km, within_km(relay, timing));
+    const Ticks time = timing.theirs.unmarked().units - kLeeway;
+    const auto vote = [&](Ticks bar, std::int32_t telling_km) {
+      if (time < bar) return 2;
+      return timing.km <= telling_km && footings_[timing.partner].has_good_line() ? -1 : 0;
+    };
+    circle.proving += vote(curve.fastest(most_km - timing.km), kTellingKm);
+    circle.allowing += vote(curve.fastest(most_km) + 2 * curve.fastest(timing.km), kDirectKm);
+  }
+  Circle all;
+  for (const Circle& circle : circles) {
+    all.proving += circle.proving;
+    all.allowing += circle.allowing;
+    if (all.allowing < 0) all.within_km = kFalseKm;
+    if (all.proving >= 0) all.within_km = std::min(all.within_km, circle.within_km);
+  }
+  return all.within_km <= most_km ? all.within_km : kFalseKm;
 }
 
 // The tightest of three discs: the one that it has, and two that hold both its best witness's anchor and all that the
@@ -132,43 +121,32 @@ std::optional<Anchor> Proof::anchor_of(std::uint32_t relay) const {
   std::int32_t radius_km = slack_km_[relay];
   std::optional<Timing> best;
   for (const Timing timing : evidence_->timings_of(relay)) {
-    const std::int32_t within = within_km(relay, timing);
-    const std::int32_t both = std::max(within, timing.km + slack_km_[timing.partner]) + 1;  // `km` is rounded.
-    if (within <= kProofKm && both < radius_km) std::tie(radius_km, best) = std::pair{both, timing};
+    if (within_km(relay, timing) > kProofKm) continue;
+    const std::int32_t reach = safe_reach_km(evidence_->curve, timing.theirs);
+    const std::int32_t both = timing.km + 1 + std::max(reach, slack_km_[timing.partner]);  // `km` is rounded.
+    if (both < radius_km) std::tie(radius_km, best) = std::pair{both, timing};
   }
   if (!best) return evidence_->record(relay).anchor;
   Anchor inherited = evidence_->record(best->partner).anchor.value();
   const std::int32_t off_centre_km = slack_km_[best->partner] - inherited.radius_km;
   inherited.radius_km =
-      std::max<std::int32_t>(inherited.radius_km, off_centre_km + evidence_->curve.reach_km(best->theirs));
+      std::max<std::int32_t>(inherited.radius_km, off_centre_km + safe_reach_km(evidence_->curve, best->theirs));
   return slack_of(inherited, claimed) <= radius_km ? inherited : Anchor{claimed, static_cast<std::uint16_t>(radius_km)};
 }
 
-// A witness in lasting doubt loses its standing only if it was never proved, or its town has gone on without it. So
-// neither party of a split town can outwait the other.
 std::vector<Record> Proof::next_records() const {
-  std::vector<Record> records = map_indices(evidence_->size(), [&](std::uint32_t relay) {
+  return map_indices(evidence_->size(), [&](std::uint32_t relay) {
     Record record = evidence_->record(relay);
     const Footing& footing = footings_[relay];
-    const bool is_proved = within_km(relay) <= kProofKm;
+    const bool is_proved = proves(relay);
+    record.estranged = record.witness && footing.estranged && voices_[relay] != Voice::kFull;
     record.dissents = footing.dissents;
-    record.was_proved |= is_proved;
     if (is_proved) record.anchor = anchor_of(relay);
     record.proof_left = proof_left_after(record.proof_left, is_proved, footing);
     record.streak = is_proved ? std::min(record.streak + 1, int{kProbation}) : 0;
-    record.lapse = footing.in_doubt() && record.proof_left == 0 ? std::min(record.lapse + 1, int{kPatience}) : 0;
     record.witness |= record.streak == kProbation;
     return record;
   });
-  std::vector<bool> goes_on(evidence_->draw.towns.size());
-  for (std::uint32_t relay = 0; relay < records.size(); ++relay) {
-    if (records[relay].witness && records[relay].streak > 0) goes_on[evidence_->town_of(relay)] = true;
-  }
-  for (std::uint32_t relay = 0; relay < records.size(); ++relay) {
-    Record& record = records[relay];
-    if (record.lapse == kPatience && (!record.was_proved || goes_on[evidence_->town_of(relay)])) record = {};
-  }
-  return records;
 }
 
 }  // namespace driftway::rule5

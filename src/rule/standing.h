@@ -21,12 +21,11 @@ struct Anchor {
 // The proof's part. No weight ever changes it.
 struct Record {
   bool witness = false;
-  bool dissents = false;         // When it could last tell, it found most of its town far away.
-  bool was_proved = false;       // Ever, at this claim.
-  std::optional<Anchor> anchor;  // Every witness has one.
+  bool estranged = false;  // As in Footing, unless it was cleared.
+  bool dissents = false;
+  std::optional<Anchor> anchor;  // A witness without one proves nobody.
   std::uint8_t proof_left = 0;   // Epochs for which its last proof still lasts.
   std::uint8_t streak = 0;       // Epochs in a row with a new proof.
-  std::uint8_t lapse = 0;        // Epochs in a row in which it was in doubt, and had no proof.
   bool operator==(const Record&) const = default;
 };
 
@@ -34,10 +33,10 @@ inline constexpr std::size_t kOutputs = 5;
 
 // The fitted part's. Its numbers mean the same under all weights, so they outlast a refit.
 struct Repute {
-  bool trusted = false;  // Its word counts in the epochs in which the network believes its own claim.
+  bool trusted = false;  // It is a founder, or was once verified three times in a row.
   Families proved_on = 0;
   std::uint8_t proof_left = 0;  // As in Record, by believed witnesses alone.
-  std::uint8_t refusals = 0;    // By the network, in a row.
+  std::uint8_t debt = 0;  // Up one for each epoch in which the network alone refuses it, and down one for each other.
   std::optional<Epoch> verified_since;
   std::array<std::int8_t, 2 * kOutputs> memory{};  // The network's last outputs, and their running mean.
   bool operator==(const Repute&) const = default;

@@ -6,6 +6,8 @@
 namespace driftway::rule5 {
 namespace {
 
+constexpr int kDay = 24;
+
 class AnyWeights : public testing::TestWithParam<std::size_t> {
  protected:
   static const Weights& weights() { return *hostile_weights()[GetParam()]; }
@@ -74,7 +76,7 @@ TEST_P(AnyWeights, NoChainOfSmallLiesStretchesTheBound) {
 }
 
 TEST_P(AnyWeights, ASplitTownCannotProveItself) {
-  for (const auto& [honest, lying] : {std::pair{212, 300}, {212, 1350}, {3, 4}, {20, 20}, {100, 10}}) {
+  for (const auto& [honest, lying] : {std::pair{212, 300}, {100, 150}, {3, 4}, {20, 20}, {100, 10}}) {
     Toy toy(weights());
     toy.add_honest(100, kFrankfurt);
     toy.add_honest(honest, kNewYork);
@@ -84,12 +86,26 @@ TEST_P(AnyWeights, ASplitTownCannotProveItself) {
   }
 }
 
+TEST(Proof, NoLuckOfTheDrawFreesAPartyOfAboutHalf) {
+  for (std::uint32_t honest = 2; honest < 60; honest += 1 + honest / 8) {
+    for (const std::uint32_t lying : {honest - 1, honest, honest + 1, 3 * honest / 2}) {
+      Toy toy(*hostile_weights().front(), honest);
+      toy.add_honest(honest, kNewYork);
+      const auto liars = toy.add_liars(lying, kNewYork, kDallas);
+      for (int epoch = 1; epoch <= 3; ++epoch) {
+        toy.play();
+        EXPECT_EQ(toy.verified(liars), 0) << lying << " against " << honest << " in epoch " << epoch;
+      }
+    }
+  }
+}
+
 TEST_P(AnyWeights, NeitherAnOutageNorASlowHourNorWaitingEndsASplit) {
   Toy toy(weights());
   toy.add_honest(60, kFrankfurt);
   const auto honest = toy.add_honest(10, kNewYork);
   const auto liars = toy.add_liars(14, kNewYork, kDallas);
-  for (int epoch = 1; epoch <= 3 * kPatience; ++epoch) {
+  for (int epoch = 1; epoch <= 3 * kDay; ++epoch) {
     toy.play();
     ASSERT_EQ(toy.verified(liars), 0) << "epoch " << epoch;
     for (const std::uint32_t relay : honest) {
@@ -97,6 +113,43 @@ TEST_P(AnyWeights, NeitherAnOutageNorASlowHourNorWaitingEndsASplit) {
       toy.relays[relay].is_down = epoch >= 5;
     }
   }
+}
+
+TEST_P(AnyWeights, AMinorityGainsNothingWhileItsTownIsDown) {
+  Toy toy(weights());
+  toy.add_honest(60, kFrankfurt);
+  const auto honest = toy.add_honest(20, kNewYork);
+  const auto liars = toy.add_liars(5, kNewYork, kDallas);
+  for (int epoch = 1; epoch <= 4; ++epoch) {
+    toy.play();
+    ASSERT_EQ(toy.verified(liars), 0) << "epoch " << epoch;
+    for (const std::uint32_t relay : honest) toy.relays[relay].is_down = true;
+  }
+}
+
+// The friends are real. They claim the town, or an empty spot 67 km north of it, and so do the liars.
+TEST_P(AnyWeights, AFewFriendsCannotOutweighTheWitnessesAroundThem) {
+  for (const Claim& claim : {kNewYork, Claim{kNewYork.country, {413, -740}}}) {
+    Toy toy(weights());
+    toy.add_honest(60, kNewYork);
+    toy.add_liars(3, claim, kNewYork);
+    toy.play();
+    const auto liars = toy.add_liars(10, claim, kDallas);
+    toy.play(4);
+    EXPECT_EQ(toy.verified(liars), 0);
+  }
+}
+
+TEST_P(AnyWeights, AHostThatBeatsTheCurveByASixthGetsNoFirstProof) {
+  Toy toy(weights());
+  toy.add_honest(20, kNewYork);
+  toy.play();
+  const auto liar = toy.add_liars(1, kNewYork, kDallas);
+  toy.tamper = [&](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    return std::max(from, to) == liar.front() ? RoundTrip::of(toy.model.at({kFalseKm}).fastest * 5 / 6) : time;
+  };
+  toy.play(3);
+  EXPECT_EQ(toy.verified(liar), 0);
 }
 
 TEST_P(AnyWeights, MoversWhoSplitATownLoseTheirProofAtOnce) {
@@ -107,7 +160,7 @@ TEST_P(AnyWeights, MoversWhoSplitATownLoseTheirProofAtOnce) {
   toy.play(3);
   EXPECT_TRUE(!believe_all() || toy.verified(movers) == 14);
   for (const std::uint32_t relay : movers) toy.relays[relay].hosts = {kDallas.position};
-  for (int epoch = 0; epoch < kPatience + 6; ++epoch) {
+  for (int epoch = 0; epoch < kDay + 6; ++epoch) {
     toy.play();
     ASSERT_EQ(toy.verified(movers), 0) << "epoch " << epoch;
   }
@@ -143,7 +196,7 @@ TEST_P(AnyWeights, NewcomersWhoOnlyWaitOrStallAreNeverProved) {
   toy.add_honest(20, kAshburn);
   toy.play();
   const auto liars = toy.add_liars(30, kNewYork, kDallas);
-  for (int epoch = 0; epoch < 2 * kPatience; ++epoch) {
+  for (int epoch = 0; epoch < 2 * kDay; ++epoch) {
     for (std::uint32_t relay = 0; relay < 10; ++relay) toy.relays[relay].is_down = epoch % 5 == 0;
     for (const std::uint32_t relay : liars) toy.relays[relay].delay = Milliseconds{(relay + epoch) % 30};
     toy.play();
@@ -202,12 +255,26 @@ TEST(Proof, ASplitEndsWithItsCause) {
   const auto slanderers = toy.add_liars(6, kNewYork, kNewYork);
   toy.play();
   for (const std::uint32_t relay : slanderers) toy.relays[relay].delay = Milliseconds{50};
-  toy.play(2 * kPatience);
+  toy.play(2 * kDay);
   EXPECT_EQ(toy.verified(town), 0);
   EXPECT_EQ(toy.judgement.findings[0].reason, Reason::kContested);
   for (const std::uint32_t relay : slanderers) toy.relays[relay].delay = {};
   toy.play();
   EXPECT_EQ(toy.verified(town), 10);
+}
+
+TEST(Proof, OneDeadKeyCannotKeepATownEstranged) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(60, kFrankfurt);
+  const auto town = toy.add_honest(6, kNewYork);
+  toy.add_liars(20, kNewYork, kDallas);
+  toy.play(2);
+  EXPECT_EQ(toy.verified(town), 0);
+  toy.relays.resize(67);
+  toy.subjects.resize(67);
+  toy.relays.back().is_down = true;
+  toy.play();
+  EXPECT_EQ(toy.verified(town), 6);
 }
 
 TEST(Proof, AnchorsDoNotGrowAsATownsWitnessesAreReplaced) {

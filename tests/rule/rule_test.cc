@@ -2,7 +2,6 @@
 
 #include <filesystem>
 
-#include "base/parallel.h"
 #include "geo/places.h"
 #include "rule/inherit.h"
 #include "rule/panels.h"
@@ -10,43 +9,6 @@
 
 namespace driftway::rule5 {
 namespace {
-
-// Towns all over the world, with slow lines, liars, lost probes and both address families.
-Digest digest_of_a_rough_week(const Weights& weights) {
-  Random random(hash_of("world", 1), "all");
-  Toy toy(weights);
-  toy.tamper = [&](std::uint32_t, std::uint32_t, RoundTrip time) {
-    if (!time.answered()) return time;
-    if (random.below(30) == 0) return RoundTrip{RoundTrip::kNoAnswer};
-    return RoundTrip{static_cast<std::uint16_t>(time.units + random.below(60))};
-  };
-  Writer writer;
-  for (int epoch = 0; epoch < 5; ++epoch) {
-    for (int town = 0; town < (epoch == 0 ? 80 : 5); ++town) {
-      const Place& place = places(Spacing::k480Km)[random.below(150)];
-      const Claim claim{place.country, place.position};
-      toy.add(1 + random.below(12), claim, {.hosts = {place.position}, .delay = Milliseconds{random.below(8)}});
-      toy.subjects.back().families = kIpv4 | kIpv6;
-      toy.add_liars(random.below(3), claim, kFrankfurt);
-    }
-    toy.relays[random.below(toy.relays.size())].is_down = true;
-    toy.play();
-    writer.put_all(toy.drawn.schedule.partners, toy.judgement.findings, toy.judgement.vouched, toy.judgement.standings);
-  }
-  return hash_bytes("week", writer.take());
-}
-
-// The weights are not the shipped ones, so that a refit leaves this alone. The second set is as large as may be.
-TEST(Rule5, GivesTheSameBytesOnEveryMachineAndAnyNumberOfThreads) {
-  for (const std::size_t threads : {1, 3}) {
-    loop_threads = threads;
-    EXPECT_EQ(to_hex(digest_of_a_rough_week(*hostile_weights()[2])),
-              "228b3473818768ed37203ffbd6740cee2d15a452b19314ac35a1702c3a03c92e");
-    EXPECT_EQ(to_hex(digest_of_a_rough_week(*hostile_weights()[3])),
-              "c226982f89b1fe466381ff2208fc80c4131e066352005e95ac08b8d739dc65f5");
-  }
-  loop_threads = 1;
-}
 
 TEST(Rule5, RemembersNothingOfAnIncompleteEpoch) {
   Toy toy(*hostile_weights().front());
@@ -75,7 +37,7 @@ TEST(Rule5, HasAStandingThatFitsTheLog) {
   const Standing& standing = toy.subjects[0].standing;
   EXPECT_EQ(standing.repute.verified_since, Epoch{1});
   EXPECT_EQ(decode<Standing>(encode(standing)), standing);
-  EXPECT_EQ(encode(standing).size(), 172);
+  EXPECT_EQ(encode(standing).size(), 171);
 }
 
 TEST(Rule5, VouchesForNoAddressOnOneFriendsWord) {
@@ -100,6 +62,39 @@ TEST(Rule5, TakesItsCurveFromTheModel) {
   for (LatencyModel::Knot& knot : quicker.knots) knot.fastest = knot.fastest * 2 / 3;
   const Judgement strict = judge(quicker, *hostile_weights().front(), founders, toy.drawn, toy.reports, Epoch{1});
   EXPECT_EQ(std::ranges::count(strict.findings, Reason::kInconclusive, &Finding::reason), 10);
+}
+
+TEST(Rule5, TakesNoNoticeOfKeysThatNeverAnswer) {
+  Toy toy(*hostile_weights()[2]);
+  toy.add_honest(40, kNewYork);
+  toy.play();
+  toy.add(10, kNewYork, {.is_down = true});
+  const std::vector<Subject> subjects = toy.subjects;
+  toy.play();
+  const Evidence evidence(toy.model, subjects, toy.drawn, toy.reports);
+  const Proof proof(evidence);
+  const Inputs inputs = inputs_of(evidence, proof, proof.next_records());
+  std::vector<Subject> altered = subjects;
+  for (Subject& phantom : std::span(altered).subspan(40)) phantom.standing.repute.memory.fill(100);
+  const auto opinions = [&](std::span<const Subject> roster) {
+    std::vector<Opinion> all = opinions_of(*hostile_weights()[2], roster, toy.drawn.schedule, inputs);
+    all.resize(40);
+    return all;
+  };
+  EXPECT_EQ(opinions(altered), opinions(subjects));
+}
+
+TEST(Rule5, HearsALongRefusedTownAgainSoonButNotAtOnce) {
+  const auto weights = credulous_weights();
+  Toy toy(*weights);
+  const auto town = toy.add_honest(10, kNewYork);
+  weights->last.bias[0] = -1000;
+  toy.play(40);
+  weights->last.bias[0] = 1000;
+  toy.play(6);
+  EXPECT_EQ(toy.verified(town), 0);
+  toy.play();
+  EXPECT_EQ(toy.verified(town), 10);
 }
 
 TEST(Schedule5, BoundsPartnersEvenWhereACrowdHasFewWitnesses) {
@@ -173,6 +168,7 @@ TEST(Inheritance, KeepsSeatsAndPairsAndTrustsNoMover) {
   EXPECT_NEAR(time_of_code(subjects[0].standing.panel[3].least), 20 * kMs, 25);
   EXPECT_TRUE(subjects[1].standing.record.witness);
   EXPECT_FALSE(subjects[1].standing.repute.trusted);
+  EXPECT_FALSE(subjects[1].standing.record.anchor);
   EXPECT_EQ(subjects[2].standing, Standing{});
 }
 

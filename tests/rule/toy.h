@@ -23,7 +23,7 @@ inline std::unique_ptr<const Weights> random_weights(std::uint32_t seed, int lar
   return Weights::from_file(writer.take());
 }
 
-inline std::unique_ptr<const Weights> credulous_weights() {
+inline std::unique_ptr<Weights> credulous_weights() {
   auto weights = std::make_unique<Weights>();
   weights->last.bias[0] = 1000;
   return weights;

@@ -6,3 +6,9 @@ foreach(version 1 2 3 4)
            COMMAND sh -c "\"$0\" ${version} 4 | diff \"$1\" -" $<TARGET_FILE:audit_vectors>
                    ${CMAKE_CURRENT_SOURCE_DIR}/version${version}.txt)
 endforeach()
+
+add_executable(version5_vectors version5.cc)
+set_target_properties(version5_vectors PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(version5_vectors PRIVATE driftway_rule Threads::Threads)
+add_test(NAME Vectors.OfVersion5AreReproduced
+         COMMAND sh -c "\"$0\" 4 | diff \"$1\" -" $<TARGET_FILE:version5_vectors> ${CMAKE_CURRENT_SOURCE_DIR}/version5.txt)
