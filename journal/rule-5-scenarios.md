@@ -1,7 +1,7 @@
 # Version 4's scenarios, played against version 5
 
 Version 5 must reopen no attack that version 4 closed, and should end its open bugs. So the scenarios of both moved to `tests/attacks`, where each is compiled once for each version, with the same bounds.
-**With weights `2a8447b4`, version 5 misses that aim.** It fails 124 of 318 scenarios, and 113 of those fail a check that version 4 passes.
+**With weights `34861386`, version 5 misses that aim.** It fails 126 of 318 scenarios, and 112 of those fail a check that version 4 passes.
 
 Three things qualify these figures.
 
@@ -13,21 +13,21 @@ Three things qualify these figures.
 
 | Bug | Scenarios that fail | Of those, by a check that version 4 passes |
 |---|---|---|
-| [version-5-refuses-honest-towns](bugs/version-5-refuses-honest-towns.md) | 29 | 28 |
-| [version-5-verifies-movers](bugs/version-5-verifies-movers.md) | 22 | 21 |
-| [version-5-lets-founders-take-a-town](bugs/version-5-lets-founders-take-a-town.md) | 19 | 17 |
-| [version-5-verifies-alike-worlds](bugs/version-5-verifies-alike-worlds.md) | 18 | 12 |
-| [version-5-admits-liars-in-a-fault](bugs/version-5-admits-liars-in-a-fault.md) | 16 | 16 |
-| [version-5-keeps-newcomers-out](bugs/version-5-keeps-newcomers-out.md) | 7 | 7 |
-| [version-5-mistakes-address-families](bugs/version-5-mistakes-address-families.md) | 7 | 7 |
+| [version-5-refuses-honest-towns](bugs/version-5-refuses-honest-towns.md) | 29 | 26 |
+| [version-5-verifies-movers](bugs/version-5-verifies-movers.md) | 27 | 26 |
+| [version-5-admits-liars-in-a-fault](bugs/version-5-admits-liars-in-a-fault.md) | 19 | 19 |
+| [version-5-verifies-alike-worlds](bugs/version-5-verifies-alike-worlds.md) | 16 | 9 |
+| [version-5-lets-founders-take-a-town](bugs/version-5-lets-founders-take-a-town.md) | 13 | 11 |
+| [version-5-mistakes-address-families](bugs/version-5-mistakes-address-families.md) | 9 | 9 |
+| [version-5-believes-escorts](bugs/version-5-believes-escorts.md) | 5 | 5 |
+| [version-5-keeps-newcomers-out](bugs/version-5-keeps-newcomers-out.md) | 4 | 4 |
 | [version-5-misnames-some-findings](bugs/version-5-misnames-some-findings.md) | 4 | 3 |
-| [version-5-believes-escorts](bugs/version-5-believes-escorts.md) | 2 | 2 |
 
 Of the 7 attacks on a Tor-like network, at 2,000 relays on drawn routes, it fails `TorLike.FoundersDoNotOutvoteATown`.
 
 ## Version 4's open bugs
 
-Fixed: 17, Open: 6, Open, and worse: 4, Not played: 2, Two worlds: 1. "Two worlds" means that only pairs of worlds with the same reports are left, in which version 5 verifies.
+Fixed: 16, Open: 7, Open, and worse: 4, Not played: 2, Two worlds: 1. "Two worlds" means that only pairs of worlds with the same reports are left, in which version 5 verifies.
 All stay listed as open, since nodes still run version 4. The arena's cases are those of `tests/lab_arena`, in % of the worst epoch, for version 4 → version 5 with weights `2a8447b4`.
 
 | Bug | Its checks that version 5 passes | Its cases in the arena | Under version 5 |
@@ -40,11 +40,11 @@ All stay listed as open, since nodes still run version 4. The arena's cases are 
 | [a-thin-first-epoch-seats-liars](bugs/a-thin-first-epoch-seats-liars.md) |  | `spread` 3.3 → 8.4 accepted, `spread` 3.3 → 0.0 accepted | Open, and worse |
 | [movers-leave-during-an-outage](bugs/movers-leave-during-an-outage.md) |  | `blackout` 10.7 → 0.5 accepted | Fixed |
 | [a-slow-uplink-admits-movers](bugs/a-slow-uplink-admits-movers.md) | 1 of 1 |  | Fixed |
-| [alike-worlds-are-judged-unsafely](bugs/alike-worlds-are-judged-unsafely.md) | 4 of 9 |  | Two worlds |
+| [alike-worlds-are-judged-unsafely](bugs/alike-worlds-are-judged-unsafely.md) | 3 of 9 |  | Two worlds |
 | [few-witnesses-leave-newcomers-contested](bugs/few-witnesses-leave-newcomers-contested.md) | 1 of 1 |  | Fixed |
 | [an-honest-crowd-is-refused-for-good](bugs/an-honest-crowd-is-refused-for-good.md) | 1 of 1 |  | Fixed |
 | [a-few-dissenters-refuse-a-dominant-hub](bugs/a-few-dissenters-refuse-a-dominant-hub.md) | 1 of 1 |  | Fixed |
-| [bad-routes-refuse-a-fleet-of-founders](bugs/bad-routes-refuse-a-fleet-of-founders.md) | 2 of 2 |  | Fixed |
+| [bad-routes-refuse-a-fleet-of-founders](bugs/bad-routes-refuse-a-fleet-of-founders.md) | 0 of 2 |  | Open |
 | [previews-miss-in-wild-worlds](bugs/previews-miss-in-wild-worlds.md) |  |  | Not played: it needs nodes |
 | [a-quarrel-at-the-launch-lasts](bugs/a-quarrel-at-the-launch-lasts.md) |  | `calm` 93.8 → 96.1 verified | Fixed |
 | [attacks-cost-over-a-twentieth](bugs/attacks-cost-over-a-twentieth.md) | 1 of 1 | `thin` 93.7 → 96.7 verified, `empty` 88.4 → 99.0 verified, `shunning` 91.0 → 84.6 verified | Open, and worse |
@@ -58,8 +58,8 @@ All stay listed as open, since nodes still run version 4. The arena's cases are 
 | [a-cut-between-two-providers-refuses-new-york](bugs/a-cut-between-two-providers-refuses-new-york.md) | 1 of 1 |  | Fixed |
 | [false-silence-refuses-much-of-europe](bugs/false-silence-refuses-much-of-europe.md) | 1 of 1 |  | Fixed |
 | [not-in-drops-remote-countries](bugs/not-in-drops-remote-countries.md) | 0 of 1 |  | Open |
-| [an-outage-refuses-the-survivors](bugs/an-outage-refuses-the-survivors.md) | 1 of 1 |  | Fixed |
-| [false-silence-keeps-newcomers-out](bugs/false-silence-keeps-newcomers-out.md) | 0 of 1 |  | Open |
+| [an-outage-refuses-the-survivors](bugs/an-outage-refuses-the-survivors.md) | 0 of 1 |  | Open |
+| [false-silence-keeps-newcomers-out](bugs/false-silence-keeps-newcomers-out.md) | 1 of 1 |  | Fixed |
 | [slander-withholds-an-ipv6-address](bugs/slander-withholds-an-ipv6-address.md) | 1 of 1 |  | Fixed |
 | [dead-ipv4-hides-working-ipv6](bugs/dead-ipv4-hides-working-ipv6.md) |  |  | Not played: it needs nodes |
 
