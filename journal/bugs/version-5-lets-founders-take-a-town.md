@@ -1,4 +1,4 @@
-# Under version 5, lying founders can take a watched town
+# Under version 5, lying founders can take a town
 
 Status: open
 

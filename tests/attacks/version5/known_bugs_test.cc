@@ -55,6 +55,7 @@ const bool kLetsFoundersTakeATown =
                   {"Dodging.ByChoosingWhoAsksGainsNothing", 1},
                   {"Dodging.ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing", 1},
                   {"Dodging.ByMakingTheHonestLookCongestedGainsNothing", 1},
+                  {"Flood.OfAnEmptyTownIsRefusedIfItsRegionCannotFindIt", 1},
                   {"Founders.AreNotProvedByEmptyPlacesThatOutnumberThem", 1},
                   {"Founders.WhoAreRefusedAreNotVotedInByFriendsInTheNextTown", 1},
                   {"Seed/FloodsOfFounders.AreNotExcusedByTheNumberOfTownsNearby/0", 1},
@@ -121,12 +122,8 @@ const bool kRefusesHonestTowns =
 const bool kVerifiesAlikeWorlds =
     known_bug("version-5-verifies-alike-worlds",
               {
-                  {"Attacks.MoversFromATownWithNoHonestRelayAreRefused", 1},
-                  {"Flood.OfAnEmptyTownIsRefusedIfItsRegionCannotFindIt", 1},
                   {"Founders.WhoFloodAnUnwatchedTownAreRefused", 1},
                   {"Founders.WhoFloodAnUnwatchedTownGainNothingByWaiting", 1},
-                  {"Movers.WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad", 1},
-                  {"Movers.WhoAreACrowdDoNotDiscreditTheWitnessesWhoReportThem", 1},
                   {"TwoWorlds.ACountryWhoseCableFailsOrWhoseRelaysAllMoveAway", 1},
                   {"TwoWorlds.AFewWhoDisputeEveryTownOrAFloodBehindThem", 1},
                   {"TwoWorlds.ALoneTownThatIsReroutedOrOneWhoseRelaysMoveToAHub", 1},
@@ -141,6 +138,7 @@ const bool kVerifiesAlikeWorlds =
 
 const bool kVerifiesMovers = known_bug(
     "version-5-verifies-movers", {
+                                     {"Attacks.MoversFromATownWithNoHonestRelayAreRefused", 1},
                                      {"Escorted.MoversAreRefused", 3},
                                      {"Memory.ExposesMoversWhoAreAsManyAsTheirWitnesses", 3},
                                      {"Memory.IsNotDrownedByAFewWhoComeFirstInTheRoster", 2},
@@ -149,6 +147,8 @@ const bool kVerifiesMovers = known_bug(
                                      {"Movers.AreRefusedByThreeWitnessesThoughTheyFeignAFault", 2},
                                      {"Movers.AreRefusedThoughTheyFileNothingOrTheHonestAreFramed", 2},
                                      {"Movers.OfTwoTownsCannotProveEachOther", 1},
+                                     {"Movers.WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad", 1},
+                                     {"Movers.WhoAreACrowdDoNotDiscreditTheWitnessesWhoReportThem", 1},
                                      {"Patient.AFewMoversCannotHideAmongManyEscorts", 6},
                                      {"Patient.MoversWhoPassForSlowLinesAreNotSaidToBeNear", 1},
                                      {"Seed/FaultsAdmitNobody.ThatACrowdOfEscortsCausesByThinningTheHonestPairs/0", 1},
