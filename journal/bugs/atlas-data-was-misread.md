@@ -12,7 +12,7 @@ Status: fixed
 | An anchor's `id` | Its probe's number, if `probe` is null | Another probe's number |
 | `address_v4`, `address_v6` | Where the probe answers | A NAT's, a private one, or the last of a probe that is disconnected or disabled |
 | `dst_name` | One host | Whatever each probe's resolver gave |
-| `rtt` | The target's reply | That of a box on the probe's own link, as `ttl` shows |
+| `rtt` | The target's reply | That of a box on the probe's own link, as `ttl` shows, also if `from` is empty |
 | `min` | The quickest reply | A duplicate's |
 | `x` | The target's silence | The probe's broken IPv6 |
 

@@ -108,7 +108,7 @@ const char* flaw_of(const json::object& result, const Packets& packets, const Ip
     return "whose probe was in another network than the list has, and so may have moved (use the list of that day)";
   }
   const AddressBlock its_link{target, family_of(target) == kIpv4 ? 24 : 64};
-  if (packets.any_unrouted && from && !its_link.holds(*from))
+  if (packets.any_unrouted && !(from && its_link.holds(*from)))
     return "that the probe's own network answered, as their TTL shows";
   if (!packets.least_ms && (line.broken & family_of(target)) != 0)
     return "with no reply, from a probe that cannot use that IP version";

@@ -201,6 +201,7 @@ class Atlas(unittest.TestCase):
             ({}, {"dst_addr": "198.51.100.1"}),
             ({}, {"dst_addr": "fd00::1"}),
             ({}, {"ttl": 255}),
+            ({}, {"ttl": 255, "from": ""}),
             ({}, {"result": [{"rtt": 300}, {"rtt": 1, "ttl": 64}]}),
             ({}, {"result": [{"rtt": 300}, {"rtt": 1, "src_addr": "203.0.113.1"}]}),
             ({}, {"result": None, "sent": 3, "dup": 1, "min": 1}),
