@@ -53,9 +53,7 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
         "DormantTimeoutEnabled 0",
         utc_text(source.valid_until));
   }
-  if (source.signers == TorSigners::kUnchecked)
-    draft.notes.emplace_back(
-        "this private network's consensus has no cached-certs beside it, so its signatures were not checked");
+  if (source.is_unchecked) draft.notes.emplace_back(kUncheckedConsensus);
   ListedRelays wishes = basis.last;
   for (const auto& [id, asked] : requests) {
     const std::pair dated(id, utc_text(asked.endorsed_at.value()));
@@ -75,7 +73,7 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
 
   for (const auto& [id, wish] : wishes) {
     const Addresses& asked = wish.listing.addresses;
-    if (source.signers != TorSigners::kKnown && has_public_address(asked)) {
+    if (source.is_unchecked && has_public_address(asked)) {
       draft.refusal = fmt::format(
           "the consensus is a private network's, and relay {} is on the Internet. If that is meant, list that "
           "network's authorities in {}",

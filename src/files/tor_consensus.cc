@@ -190,10 +190,10 @@ TorConsensus parse_unchecked_tor_consensus(std::string_view text, std::string_vi
   return read_through(text, name).consensus;
 }
 
-TorConsensus parse_tor_consensus(std::string_view content, const std::filesystem::path& path, TorUse use) {
+TorConsensus parse_tor_consensus(std::string_view content, const std::filesystem::path& path) {
   const std::string_view text = as_text(content, path.string());
   ConsensusReader reader = read_through(text, path.string());
-  reader.consensus.signers = check_tor_signatures(reader.signed_parts(text), path, use);
+  reader.consensus.is_unchecked = !check_tor_signatures(reader.signed_parts(text), path);
   return std::move(reader.consensus);
 }
 

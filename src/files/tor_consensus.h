@@ -25,7 +25,7 @@ struct TorConsensus {
   std::vector<std::string> known_flags;
   std::vector<TorRouter> routers;
   std::vector<std::string> skipped;  // For each router whose lines are malformed: the file, the line and the cause.
-  TorSigners signers = TorSigners::kKnown;
+  bool is_unchecked = false;         // As a test network's may be.
 };
 
 // As TorRouter has it, from any of Tor's spellings: in either case, in groups, after a `$`, or before `~NICKNAME` or
@@ -36,7 +36,6 @@ std::optional<std::string> tor_fingerprint(std::string_view text);
 TorConsensus parse_unchecked_tor_consensus(std::string_view text, std::string_view name);
 
 // This also throws unless most of its authorities have signed it. `content` is that of the file at `path`.
-TorConsensus parse_tor_consensus(std::string_view content, const std::filesystem::path& path,
-                                 TorUse use = TorUse::kActing);
+TorConsensus parse_tor_consensus(std::string_view content, const std::filesystem::path& path);
 
 }  // namespace driftway

@@ -107,20 +107,16 @@ std::filesystem::path tor_certificates_of(const std::filesystem::path& consensus
   return (unresolved ? consensus : target).parent_path() / "cached-certs";
 }
 
-TorSigners check_tor_signatures(const SignedConsensus& consensus, const std::filesystem::path& path, TorUse use) {
+bool check_tor_signatures(const SignedConsensus& consensus, const std::filesystem::path& path) {
   std::set<std::string> authorities = named_authorities();
-  const bool is_by_folder = authorities.empty() && consensus.is_private;
+  if (authorities.empty() && consensus.is_private) return false;
   const std::filesystem::path certificates = tor_certificates_of(path);
-  if (is_by_folder && use == TorUse::kPrinting && !exists(certificates)) return TorSigners::kUnchecked;
   std::multimap<std::string, TorKey> keys;
   try {
     keys = signing_keys_in(read_text_file(certificates), consensus.valid_until);
   } catch (const Error& cause) {
     throw Error("{}: its signatures cannot be checked without Tor's cached-certs beside it: {}", path.string(),
                 cause.what());
-  }
-  if (is_by_folder) {
-    for (const auto& [identity, key] : keys) authorities.insert(identity);
   }
   if (authorities.empty()) authorities = {kPublicAuthorities.begin(), kPublicAuthorities.end()};
   const std::string covered = with_line_feeds(consensus.covered);
@@ -142,7 +138,7 @@ TorSigners check_tor_signatures(const SignedConsensus& consensus, const std::fil
   }
 
   const auto are_most = [&](const std::set<std::string>& some) { return 2 * some.size() > authorities.size(); };
-  if (are_most(signers)) return is_by_folder ? TorSigners::kOfItsFolder : TorSigners::kKnown;
+  if (are_most(signers)) return true;
   std::string cause = "it is forged, or was edited; use the file as Tor wrote it";
   if (!are_most(named)) {
     cause = fmt::format("if it is of a private network, list that one's authorities in {}", kTorAuthoritiesVariable);

@@ -12,6 +12,8 @@
 namespace driftway {
 
 inline constexpr const char* kTorAuthoritiesVariable = "DRIFTWAY_TOR_AUTHORITIES";
+inline constexpr const char* kUncheckedConsensus =
+    "the consensus has no public address, and is not checked until DRIFTWAY_TOR_AUTHORITIES names its authorities";
 
 std::filesystem::path tor_certificates_of(const std::filesystem::path& consensus);  // Where Tor keeps them: beside it.
 
@@ -22,15 +24,8 @@ struct SignedConsensus {
   bool is_private = false;  // No router has a public address, so it is not the public network's.
 };
 
-// Only a private network's consensus can have the last two, and it then says nothing of a relay on the Internet.
-enum class TorSigners : std::uint8_t {
-  kKnown,        // The authorities of the variable, or else those of the public network.
-  kOfItsFolder,  // Those whose certificates are beside it.
-  kUnchecked,    // It has no certificates, and is only for printing.
-};
-enum class TorUse : std::uint8_t { kActing, kPrinting };
-
-// Throws an Error that names `path`, which is where the consensus was read.
-TorSigners check_tor_signatures(const SignedConsensus& consensus, const std::filesystem::path& path, TorUse use);
+// Throws an Error that names `path`, which is where the consensus was read. A private consensus is a test network's.
+// Unless the variable names its authorities, this returns false, and it must decide nothing of a public address.
+[[nodiscard]] bool check_tor_signatures(const SignedConsensus& consensus, const std::filesystem::path& path);
 
 }  // namespace driftway

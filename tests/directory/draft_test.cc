@@ -51,15 +51,16 @@ TEST(DraftFromCsv, TakesNoPlaceholderForAKey) {
 }
 
 TEST(DraftFromTor, TakesAPrivateNetworksWordForNoRelayOnTheInternet) {
-  const auto refusal = [](TorSigners signers, const char* listed_at) {
+  const auto refusal = [](bool is_unchecked, const char* listed_at) {
     const DraftBasis basis{draft_from_csv("id,key,address\n" + row("A", listed_at), "d.csv", {}, {}).relays};
-    return draft_from_tor({.routers = {{"", "A", parse_addresses("10.0.0.9")}}, .signers = signers}, {}, basis, {})
+    return draft_from_tor({.routers = {{"", "A", parse_addresses("10.0.0.9")}}, .is_unchecked = is_unchecked}, {},
+                          basis, {})
         .refusal;
   };
-  EXPECT_THAT(refusal(TorSigners::kOfItsFolder, "11.0.0.1"), testing::Optional(HasSubstr("on the Internet")));
-  EXPECT_THAT(refusal(TorSigners::kUnchecked, "10.0.0.1 2a00::1"), testing::Optional(HasSubstr("on the Internet")));
-  EXPECT_FALSE(refusal(TorSigners::kOfItsFolder, "10.0.0.1"));
-  EXPECT_FALSE(refusal(TorSigners::kKnown, "11.0.0.1"));
+  EXPECT_THAT(refusal(true, "11.0.0.1"), testing::Optional(HasSubstr("on the Internet")));
+  EXPECT_THAT(refusal(true, "10.0.0.1 2a00::1"), testing::Optional(HasSubstr("on the Internet")));
+  EXPECT_FALSE(refusal(true, "10.0.0.1"));
+  EXPECT_FALSE(refusal(false, "11.0.0.1"));
 }
 
 TEST(DraftFromTor, FollowsTorsAddressesInTheFamiliesThatWereAskedFor) {

@@ -393,20 +393,17 @@ class DirectoryFeedTest(NetworkTest):
                 self.assertEqual((done.returncode, self.published.read_text()), (1, edition))
                 self.assertIn("expired at", done.stderr)
 
-    def test_only_a_private_network_may_name_its_own_authorities(self):
+    def test_only_a_consensus_with_no_public_address_goes_unchecked(self):
         self.tor_relay()
         self.make_genesis()
         del os.environ["DRIFTWAY_TOR_AUTHORITIES"]
         private, public = (consensus([*self.routers, Router("A" * 40, at)]) for at in ("10.9.9.9", "11.9.9.9"))
-        self.assertIn("from 3 of Tor's 7", self.publish(text=private).stderr)
-        self.assertEqual(self.publish(text=signed(private, authorities())).returncode, 0)
         self.assertIn("from 0 of Tor's 9", self.publish(text=signed(public, authorities())).stderr)
         (self.folder / "cached-certs").unlink()
         printing = [PROGRAM, "directory", "--consensus", self.folder / "source", "--requests", self.requests]
         for text, code in ((public, 1), (private, 0)):
-            self.assertIn("without Tor's cached-certs", self.publish(text=text).stderr)
-            done = attempt(*printing, "--network", "trial")
-            self.assertEqual((done.returncode, "checked" in done.stderr), (code, True))
+            for done in (self.publish(text=text), attempt(*printing, "--network", "trial")):
+                self.assertEqual((done.returncode, "checked" in done.stderr), (code, True))
 
     def test_an_unreadable_entry_among_the_requests_is_named_and_skipped(self):
         self.tor_relay()

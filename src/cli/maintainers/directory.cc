@@ -21,9 +21,8 @@ Draft draft_of(const DirectoryOptions& options, std::string_view network_name, c
   if (!options.directory.empty()) {
     return draft_from_csv(read_file(options.directory), options.directory.string(), basis, now);
   }
-  const TorUse use = options.out.empty() ? TorUse::kPrinting : TorUse::kActing;
   const TorConsensus source = options.onionoo.empty()
-                                  ? parse_tor_consensus(read_file(options.consensus), options.consensus, use)
+                                  ? parse_tor_consensus(read_file(options.consensus), options.consensus)
                                   : parse_onionoo_details(read_text_file(options.onionoo), options.onionoo.string());
   std::vector<std::string> skipped;
   const std::vector<std::filesystem::path> paths(options.requests.begin(), options.requests.end());
