@@ -41,9 +41,10 @@ Only the first row's exit was measured, by another model. The rest were reasoned
   After a restart it befell exits and middles each time. A test network's consensus comes every 20 s, which hid it: the real one's takes an hour.
   `NEWNYM` and `ACTIVE` did not help. Toggling `FetchDirInfoEarly` did, but it sends a client to the authorities. So the follower sends a reload that reads no file. Then 24 of 24 started.
 - **`%include` does not stop `SAVECONF`,** once any option has been set. [A part of that is open](bugs/saveconf-can-keep-a-list.md).
+- **A second model found [four more ways](bugs/other-ways-for-a-list-to-stay.md)** for a list to stay in force.
 
 ## What it costs
 
 The source grew by about 240 lines: the control protocol and the hold on Tor are longer than the keeper and the gate were.
 A timer's job no longer works for Tor: it needs a process that stays, and a control port. A killed follower takes Tor with it. A long stream ends when its relay leaves the list.
-A printed torrc, and a file in any other format, are only records. No reader of a file can be forced to check its expiry.
+A file in any other format is only a record. No reader of a file can be forced to check its expiry.

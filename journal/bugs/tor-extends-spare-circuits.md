@@ -19,5 +19,5 @@ Status: fixed
 - **Tried again, and undone.** `__DisablePredictedCircuits 1` in the fragment itself (d26f4220). Every middle hop of every circuit was then listed, over 100 onion streams.
   But a model that tested it found that Tor starts its onion services only after its first circuit, so a host that only serves stayed down. A program that waited for Tor's start hung too.
   `fetch` cannot open that first stream, since it knows neither Tor's port nor when Tor starts.
-- **Fix.** [The follower](../owned-tor.md) sets `__DisablePredictedCircuits`, and has Tor build its first circuit with `EXTENDCIRCUIT 0`. So Tor ends its start with no stream. A torrc that is printed as a record has no follower, and still has the fault.
+- **Fix.** [The follower](../owned-tor.md) sets `__DisablePredictedCircuits`, and has Tor build its first circuit with `EXTENDCIRCUIT 0`. So Tor ends its start with no stream.
 - **Tests.** `faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list`. `each_hop_keeps_to_its_list_and_a_refusal_carries_nothing` now checks every middle hop.

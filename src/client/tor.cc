@@ -20,8 +20,7 @@ constexpr std::chrono::hours kReasonablyLive{24};  // For so long after its end,
 constexpr std::size_t kVanguards = 4;              // This and the next are as in Tor.
 constexpr std::chrono::days kLongestAsVanguard{12};
 
-// By a relay's name in a torrc. Empty where there may be no router.
-using Weights = std::map<std::string, std::optional<std::uint32_t>>;
+using Weights = std::map<std::string, std::uint32_t>;  // By a router's name in Tor's options.
 
 std::optional<std::string> fingerprint_in(std::string_view id) {
   if (id.starts_with('$')) id.remove_prefix(1);
@@ -72,19 +71,16 @@ std::map<std::size_t, std::vector<const TorRouter*>> candidates_of(const Choice&
   return candidates;
 }
 
-// Each relay has a lot that lasts, so a change of the list replaces only the vanguards that it must. A name that may
-// have no router is not relied on: with too few others, all serve.
+// Each relay has a lot that lasts, so a change of the list replaces only the vanguards that it must.
 std::set<std::string> vanguards_among(const Weights& names, const VanguardDraw& draw) {
   constexpr std::uint64_t kLots = std::uint64_t{1} << 53;
   std::set<std::pair<double, std::string>> by_lot;
   for (const auto& [name, weight] : names) {
-    if (!weight) continue;
     const Seconds offset{Random(draw.secret, name).below(Seconds{kLongestAsVanguard}.count())};
     Random random(draw.secret,
                   fmt::format("{} {}", name, (draw.time.time_since_epoch() + offset) / kLongestAsVanguard));
-    by_lot.emplace(-std::log(static_cast<double>(random.below(kLots) + 1) / kLots) / std::max(*weight, 1U), name);
+    by_lot.emplace(-std::log(static_cast<double>(random.below(kLots) + 1) / kLots) / std::max(weight, 1U), name);
   }
-  if (by_lot.size() < kVanguards) return {std::views::keys(names).begin(), std::views::keys(names).end()};
   std::set<std::string> vanguards;
   for (const auto& [lot, name] : std::views::take(by_lot, kVanguards)) vanguards.insert(name);
   return vanguards;
@@ -141,17 +137,9 @@ std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verd
   return routers;
 }
 
-TorSettings tor_settings(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers,
-                         const VanguardDraw& draw) {
+TorSettings tor_settings(Hop hop, std::span<const TorRouter* const> routers, const VanguardDraw& draw) {
   Weights names;
-  for (std::size_t row = 0; row < relays.size(); ++row) {
-    if (!routers.empty()) {
-      names["$" + routers[row]->fingerprint] = routers[row]->bandwidth;
-    } else if (const std::optional<Ipv4>& timed = relays[row].addresses.ipv4) {
-      std::optional<std::uint32_t>& weight = names[to_string(IpAddress{*timed})];
-      if (fingerprint_in(relays[row].id)) weight = weight.value_or(0) + 1;
-    }
-  }
+  for (const TorRouter* router : routers) names["$" + router->fingerprint] = router->bandwidth;
   // Tor takes no names for no limit. It also exits at a lone entry beside an onion service, which once betrayed its
   // guard by refusing to meet clients there. Since 0.4.7 it meets them there too.
   if (names.empty() || (hop == Hop::kEntry && names.size() == 1)) {

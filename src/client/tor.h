@@ -34,12 +34,9 @@ struct VanguardDraw {
 
 using TorSettings = std::vector<std::pair<std::string, std::string>>;  // Tor's options, each with its value.
 
-// The settings that allow only these relays at the hop. The last is the hop's own list. A relay is named by its router,
-// if `routers` are given, and otherwise by the IPv4 address that was timed: a fingerprint alone would stand for any
-// address that its owner gives Tor. No text of a relay's gets in, since Tor would take it for a nickname that anybody
-// may have, or for a whole country.
-TorSettings tor_settings(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers = {},
-                         const VanguardDraw& draw = {});
+// The settings that allow only these routers at the hop. The last is the hop's own list. No text of a relay's gets in,
+// since Tor would take it for a nickname that anybody may have, or for a whole country.
+TorSettings tor_settings(Hop hop, std::span<const TorRouter* const> routers = {}, const VanguardDraw& draw = {});
 
 std::string torrc_of(const TorSettings& settings);  // Lines that also void any earlier ones for those options.
 

@@ -14,8 +14,6 @@ using ::testing::HasSubstr;
 
 std::string fingerprint(char digit) { return std::string(40, digit); }
 
-std::string torrc_for(Hop hop, std::span<const Audited> relays) { return torrc_of(tor_settings(hop, relays)); }
-
 class TorChoice : public ::testing::Test {
  protected:
   void add_relay(std::string id, const char* addresses, Status status = Status::kVerified) {
@@ -33,6 +31,11 @@ class TorChoice : public ::testing::Test {
     EXPECT_EQ(choice.rows().size(), names.size());
     account = choice.account();
     return names;
+  }
+
+  TorSettings settings_for(Hop hop, const VanguardDraw& draw = {}) {
+    Choice choice(verdict, {});
+    return tor_settings(hop, join_consensus(choice, verdict, consensus, {}, {}), draw);
   }
 
   Verdict verdict;
@@ -78,12 +81,16 @@ TEST_F(TorChoice, GoesByFlagsAndBandwidth) {
 }
 
 TEST_F(TorChoice, PutsNoTextOfARelaysIntoATorrcAndNeverAnEmptyList) {
-  EXPECT_EQ(torrc_for(Hop::kEntry, {}),
+  EXPECT_EQ(torrc_of(settings_for(Hop::kEntry)),
             fmt::format("/EntryNodes\nEntryNodes ${},${}\n", fingerprint('0'), fingerprint('F')));
   add_relay("{ru},nick \\", "192.0.2.1 2001:db8::1");
   add_relay("$" + fingerprint('a'), "192.0.2.2");
   add_relay(fingerprint('B'), "2001:db8::3");
-  EXPECT_EQ(torrc_for(Hop::kExit, verdict.relays), "/ExitNodes\nExitNodes 192.0.2.1,192.0.2.2\n");
+  add_router('C', "192.0.2.1");
+  add_router('A', "192.0.2.2");
+  add_router('B', "192.0.2.3 2001:db8::3");
+  EXPECT_EQ(torrc_of(settings_for(Hop::kExit)),
+            fmt::format("/ExitNodes\nExitNodes ${},${}\n", fingerprint('A'), fingerprint('C')));
 }
 
 TEST_F(TorChoice, TakesARouterThatIsDialledOverIpv6OnlyIfThatAddressWasTimed) {
@@ -101,25 +108,23 @@ TEST_F(TorChoice, TakesARouterThatIsDialledOverIpv6OnlyIfThatAddressWasTimed) {
 
 TEST_F(TorChoice, NamesMiddlesForOnionCircuitsTooAndNeverALoneEntry) {
   add_relay(fingerprint('A'), "192.0.2.1");
-  EXPECT_EQ(torrc_for(Hop::kMiddle, verdict.relays),
-            "/HSLayer3Nodes\n/HSLayer2Nodes\nHSLayer2Nodes 192.0.2.1\n/MiddleNodes\nMiddleNodes 192.0.2.1\n");
-  EXPECT_EQ(torrc_for(Hop::kEntry, verdict.relays),
-            fmt::format("/EntryNodes\nEntryNodes ${},${},192.0.2.1\n", fingerprint('0'), fingerprint('F')));
-}
-
-TEST_F(TorChoice, MakesNoLoneVanguardOfTheOneFingerprintAmongAddresses) {
-  add_relay(fingerprint('A'), "192.0.2.1");
-  add_relay("other", "192.0.2.2");
-  EXPECT_THAT(torrc_for(Hop::kMiddle, verdict.relays), HasSubstr("HSLayer2Nodes 192.0.2.1,192.0.2.2\n"));
+  add_router('A', "192.0.2.1");
+  EXPECT_EQ(torrc_of(settings_for(Hop::kMiddle)),
+            fmt::format("/HSLayer3Nodes\n/HSLayer2Nodes\nHSLayer2Nodes ${0}\n/MiddleNodes\nMiddleNodes ${0}\n",
+                        fingerprint('A')));
+  EXPECT_EQ(torrc_of(settings_for(Hop::kEntry)),
+            fmt::format("/EntryNodes\nEntryNodes ${},${},${}\n", fingerprint('0'), fingerprint('A'), fingerprint('F')));
 }
 
 TEST_F(TorChoice, KeepsFourVanguardsForDaysWhileTheListChanges) {
   for (int relay = 1; relay <= 200; ++relay) {
-    add_relay(fmt::format("{:040X}", relay), fmt::format("192.0.2.{}", relay).c_str());
+    add_relay(fmt::format("{:040X}", relay), "192.0.2.1");
+    add_router('A', "192.0.2.1");
+    consensus.routers.back().fingerprint = verdict.relays.back().id;
   }
   const auto vanguards = [&](const VanguardDraw& draw) {
     std::set<std::string> ids;
-    boost::split(ids, tor_settings(Hop::kMiddle, verdict.relays, {}, draw)[1].second, boost::is_any_of(","));
+    boost::split(ids, settings_for(Hop::kMiddle, draw)[1].second, boost::is_any_of(","));
     EXPECT_EQ(ids.size(), 4U);
     return ids;
   };
@@ -129,8 +134,8 @@ TEST_F(TorChoice, KeepsFourVanguardsForDaysWhileTheListChanges) {
 
   const std::set<std::string> first = vanguards({});
   EXPECT_NE(vanguards({.secret = {{1}}}), first);
-  std::erase_if(verdict.relays, [&](const Audited& relay) {
-    return relay.id.back() < '8' && !first.contains(to_string(relay.addresses));
+  std::erase_if(consensus.routers, [&](const TorRouter& router) {
+    return router.fingerprint.back() < '8' && !first.contains("$" + router.fingerprint);
   });
   EXPECT_EQ(vanguards({}), first);
 }

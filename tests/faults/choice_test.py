@@ -126,8 +126,7 @@ class ChoiceTest(MirrorsTest):
         self.assertEqual(weights, list(range(11, len(self.rows()) + 1, 2)))
         relays = json.loads(self.fetch(*joined, "--format", "json").stdout)["relays"]
         self.assertEqual({tuple(relay["flags"]) for relay in relays}, {("Running", "Exit", "Fast")})
-        names = ",".join(f"${weight:040X}" for weight in weights)
-        self.assertIn(f"\nExitNodes {names}\n", self.fetch(*joined, "--format", "torrc").stdout)
+        self.assertEqual(sorted(relay["fingerprint"] for relay in relays), [f"{weight:040X}" for weight in weights])
 
         consensus.write_text(consensus.read_text().partition("r n40 ")[0])
         done = self.fetch(*joined, "--format", "torrc")
@@ -186,13 +185,26 @@ class ChoiceTest(MirrorsTest):
         for hop in ("entry", "middle", "exit"):
             option = f"{hop.title()}Nodes"
             torrc.write_text(f"DisableNetwork 1\n{onion}{option} {{ru}}\n%include {self.out}\n")
-            lone = ["--consensus", consensus, "--least-bandwidth", len(self.rows())]
-            for options in ([], ["--consensus", consensus], lone, ["--country", "SG"], ["--out", self.out]):
+            for options in ([], ["--consensus", consensus], ["--country", "SG"], ["--out", self.out]):
                 if printed := self.fetch("--format", "torrc", "--hop", hop, *options).stdout:
                     self.out.write_text(printed)
                 self.assertIn("Configuration was valid", run(*tor, "--verify-config"))
                 taken = [line for line in run(*tor, "--dump-config", "short").splitlines() if line.startswith(option)]
                 self.assertEqual(taken, self.out.read_text().splitlines()[-1:])
+
+    def test_a_printed_torrc_allows_no_relay_and_says_why(self):
+        for hop in ("entry", "middle", "exit"):
+            for joined in ([], ["--consensus", self.consensus(lambda _: "Exit Guard")]):
+                done = self.fetch("--format", "torrc", "--hop", hop, *joined)
+                self.assertEqual((done.returncode, "--follow" in done.stderr), (0, True))
+                self.assertEqual(set(re.findall(r"(?m)^\w+ (.*)", done.stdout)), {NOBODY})
+
+    def test_a_follower_takes_no_tor_beyond_a_line_that_could_break(self):
+        for control in ("192.0.2.1:9051", "[2001:db8::1]:9051", "tor:9051"):
+            self.out.write_text("ExitNodes 192.0.2.9\n")
+            process = self.follow(self.honest, "--control", control, stderr=subprocess.PIPE, text=True)
+            self.assertIn("on loopback", process.communicate(timeout=10)[1])
+            self.assertEqual((process.returncode, NOBODY in self.out.read_text()), (1, True))
 
     def test_any_failure_leaves_a_file_that_allows_no_relay(self):
         for failing in (["--country", "SG"], ["--country", "@typo"], ["--consensus", self.folder / "missing"]):

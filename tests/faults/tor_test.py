@@ -110,10 +110,6 @@ class TorTest(MirrorsTest):
         ):
             tor, _ = self.followed_tor(name, "--hop", hop, "--country", country, settings=self.service(name))
             cases.append((name, hop, tor, self.routers_of("--country", country)))
-        records = []
-        for _, hop, _, listed in cases[:3]:
-            name, record = f"printed-{hop}", self.fetch("--format", "torrc", "--hop", hop, "--country", LISTED)
-            records.append((name, hop, self.network.client(name, self.service(name) + record), listed))
 
         def visit(case):
             """It visits its own onion service, and so builds both halves of each such circuit."""
@@ -125,9 +121,8 @@ class TorTest(MirrorsTest):
                 circuits |= tor.circuits()
             self.assertLessEqual(ONION_PURPOSES, {purpose for purpose, _ in circuits})
             for purpose, path in circuits:
-                self.assertFalse(name == "exit" and purpose.startswith("CONFLUX"), "its exit could outlive its list")
-                hops = restricted(hop, purpose, path)[: 1 if name == "printed-middle" else None]  # It extends spares.
-                self.assertLessEqual(set(hops), listed, f"{name}: {purpose} over {path}")
+                self.assertFalse(hop == "exit" and purpose.startswith("CONFLUX"), "its exit could outlive its list")
+                self.assertLessEqual(set(restricted(hop, purpose, path)), listed, f"{name}: {purpose} over {path}")
             return self.enterContext(need(lambda: tor.stream("127.0.0.1", self.port), "a stream that stays open"))
 
         def check_closed(pair):
@@ -137,13 +132,13 @@ class TorTest(MirrorsTest):
             hosts = ["127.0.0.1"] if hop == "exit" else ["127.0.0.1", self.onion_of(name)]
             self.assertFalse(any(tor.reaches(host, self.port, str(user), 3) for user, host in enumerate(hosts)), name)
 
-        streams = side_by_side(visit, cases + records)
+        streams = side_by_side(visit, cases)
         self.set_clock(DAY_S)
-        side_by_side(check_closed, list(zip(cases, streams, strict=False)))
+        side_by_side(check_closed, list(zip(cases, streams, strict=True)))
 
     def test_no_list_outlives_its_verdict_whatever_befalls_its_follower_or_its_file(self):
         self.start_network(1)
-        expiry = re.findall(r"valid until (\S+)\.", self.fetch("--format", "torrc"))[0]
+        expiry = re.findall(r"valid until (\S+): ", self.audit(*self.command("--from", self.honest)).stderr)[0]
         self.clock.write_text(expiry.replace("T", " ").removesuffix("Z"))  # It stands still in the last second.
         tors = {name: self.followed_tor(name) for name in ("killed", "stopped", "ended", "edited")}
         tors |= {name: self.followed_tor(name, prefix=CONTAINER) for name in ("first-stopped", "first-ended")}
@@ -174,6 +169,7 @@ class TorTest(MirrorsTest):
                 tor.start()
 
         side_by_side(befall, tors)
+        tors["printed"] = self.network.client("printed", self.fetch("--format", "torrc")), None
         self.set_clock(DAY_S)
         for name, (tor, _) in tors.items():
             need(lambda tor=tor: CLOSED in tor.option("ExitNodes"), f"{name} to close")
@@ -196,6 +192,41 @@ class TorTest(MirrorsTest):
         self.await_list(tor)
         self.assertFalse(tor.reaches("127.0.0.1", self.port, "", 3))
         need(lambda: tor.option("__ReloadTorrcOnSIGHUP") == "1", "Tor to read its files at a reload")
+
+    def test_a_follower_gives_way_once_tor_reads_anothers_fragment_for_its_hop(self):
+        self.start_network(1)
+        tor, first = self.followed_tor("first", "--country", LISTED)
+        self.await_list(tor)
+        self.follow("second", f"127.0.0.1:{tor.socks_port + 1}", "--country", OTHERS)
+        self.await_words("second", "valid until")
+        with tor.folder.with_suffix(".torrc").open("a") as torrc:
+            torrc.write(f"%include {self.folder}/second.conf\n")
+        tor.ask("SIGNAL RELOAD")
+        self.assertTrue(until(lambda: "another fragment" in (self.folder / "first.said").read_text(), 30))
+        self.assertEqual(self.await_list(tor), self.routers_of("--country", OTHERS))
+        first.kill()
+        tor.reach("127.0.0.1", self.port, "")
+
+    def test_a_circuit_ends_when_its_third_hop_of_four_leaves_the_middle_list(self):
+        self.start_network()
+        groups, kept = self.folder / "groups.csv", f"{LISTED},{OTHERS}"
+        everywhere = {row["claimed_country"] for row in csv.DictReader(self.fetch().splitlines())}
+        groups.write_text(f"group,countries\nmine,{' '.join(everywhere)}\n")
+        choice = ["--hop", "middle", "--groups", groups, "--country", "@mine"]
+        tor, _ = self.followed_tor("middle", *choice, settings=self.service("middle"))
+        listed, users = self.routers_of("--country", kept), iter(range(200))
+
+        def open_a_stream():
+            """Returns whether some circuit would lose its third hop alone."""
+            tor.reach(self.onion_of("middle"), self.port, user := str(next(users)))
+            self.enterContext(tor.stream(self.onion_of("middle"), self.port, user) or contextlib.nullcontext())
+            paths = [path for purpose, path in tor.circuits() if purpose == "HS_SERVICE_REND"]
+            return any(path[1] in listed and path[2] not in listed for path in paths)
+
+        need(open_a_stream, "such a circuit", 240)
+        groups.write_text(f"group,countries\nmine,{kept.replace(',', ' ')}\n")
+        need(lambda: self.await_list(tor, "MiddleNodes") == listed, "the shorter list")
+        self.assertTrue(until(lambda: all(set(path[1:-1]) <= listed for _, path in tor.circuits()), 5), tor.circuits())
 
     def test_a_follower_logs_in_as_tor_asks_and_takes_only_the_tor_that_reads_its_file(self):
         hashed = run("tor", "--quiet", "--hash-password", 'a "b"').split()[-1]
@@ -261,13 +292,15 @@ class TorTest(MirrorsTest):
         untimed, prefers = set(list(self.network.address_of)[: len(with_ipv6)]), "ClientPreferIPv6ORPort 1\n"
         usual, _ = self.followed_tor("usual", "--hop", "entry")
         preferring, _ = self.followed_tor("preferring", "--hop", "entry", settings=prefers)
-        recorded = self.network.client("record", prefers + self.fetch("--format", "torrc", "--hop", "entry"))
         self.assertTrue(self.await_list(usual, "EntryNodes") & untimed)
         self.assertEqual(usual.option("ClientUseIPv6"), "0")
         self.assertFalse(self.await_list(preferring, "EntryNodes") & untimed)
         for user in range(STREAMS):
-            recorded.reach("127.0.0.1", self.port, str(user))
-        links = [line for line in run("ss", "-Htnp").splitlines() if f"pid={recorded.process.pid}," in line]
+            for tor in (usual, preferring):
+                tor.reach("127.0.0.1", self.port, str(user))
+            # Its links would not show that, since it also fetches its first directory over IPv6.
+            self.assertFalse({path[0] for _, path in preferring.circuits() if len(path) > 1} & untimed)
+        links = [line for line in run("ss", "-Htnp").splitlines() if f"pid={usual.process.pid}," in line]
         self.assertTrue(links)
         self.assertNotIn("fd00::1", "".join(links))
 
@@ -344,12 +377,12 @@ class TorTest(MirrorsTest):
         listed = self.routers_of("--country", LISTED)
         need(lambda: "PROGRESS=100" in tor.ask("GETINFO status/bootstrap-phase"), "its start to end with no stream")
         service.reach(self.onion_of("service"), self.port, "itself")
-        for user in range(20):
+        for user in range(100):
             tor.reach(self.onion_of("service"), self.port, str(user))
             for purpose, path in tor.circuits():
                 self.assertLessEqual(set(path[1:-1]), listed, f"{purpose} went over {path}, after {user} streams")
                 self.assertFalse(purpose in ("INTERNAL", "HS_VANGUARDS") and len(path) > 1, "a spare circuit")
-            time.sleep(1)  # For Tor to build spare circuits.
+            time.sleep(2)  # For Tor to build spare circuits.
 
 
 if __name__ == "__main__":

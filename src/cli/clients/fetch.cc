@@ -6,6 +6,7 @@
 #include "cli/common/client_options.h"
 #include "cli/common/command.h"
 #include "cli/common/ending_signals.h"
+#include "http/client/url_text.h"
 
 namespace driftway {
 namespace {
@@ -63,16 +64,18 @@ void fetch_into(ListFile& file, const FetchOptions& options, std::optional<Endin
     signals.end_by(signal);
   }
   if (!file.finish()) throw Error("--hook failed, so {} allows no relay", options.list.out.string());
-  if (options.list.is_torrc()) {
-    tell("{} closes the hop. Tor gets the list only while this command runs with --follow", options.list.out.string());
-  }
 }
 
-// The readers of these would go on using the list after its expiry, when a single run is long gone.
 void check_list_can_expire(const FetchOptions& options) {
+  if (!options.control.contains('/') && !names_loopback(options.control)) {
+    throw Error(
+        "--control must be a socket's path, or on loopback. If a line to Tor broke, Tor would not notice the "
+        "follower's end, and would keep the list");
+  }
+  // The readers of these would go on using the list after its expiry, when a single run is long gone.
   if (options.list.follows || options.list.out.empty()) return;
   if (options.list.format == "ids" || (options.list.is_torrc() && !options.hook.empty())) {
-    throw Error("nothing would withdraw this list at its expiry: add --follow. For a record, leave out --out");
+    throw Error("nothing would withdraw this list at its expiry: add --follow. For a record, print ids or CSV");
   }
 }
 
@@ -130,6 +133,10 @@ void run_fetch(FetchOptions options) {
     if (list.is_torrc() && !list.is_behind_tor) check_proxy_is_separate(options);
     if (list.follows) has_succeeded = follow(list, file, options.session, options.control, own_user);
     if (!list.follows) fetch_into(file, options, ending);
+    // That is no failure, so that a script still puts it in place of a list that an older release wrote.
+    if (!list.follows && list.is_torrc()) {
+      tell("this torrc only closes the hop, since a list in it would never expire. Open it with --follow and --out");
+    }
   } catch (const std::exception& error) {
     file.refuse(error.what());
     if (client::cause_of(error) != client::Cause::kTooFewRelays) throw;

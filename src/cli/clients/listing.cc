@@ -18,9 +18,7 @@ using Routers = std::vector<const TorRouter*>;
 
 constexpr std::size_t kMostCountriesTold = 12;
 constexpr std::string_view kTorrcMark = "# Written by driftway-audit fetch.";
-constexpr std::size_t kFingerprintBytes = 20;
-// A guard may have an IPv6 address that was not timed, which Tor would dial if it preferred that family.
-constexpr std::string_view kOnlyIpv4 = "ClientUseIPv4 1\nClientUseIPv6 0\nClientPreferIPv6ORPort 0\n";
+constexpr std::size_t kMarkHashBytes = 16;  // With kMarkStart, as long as a fingerprint.
 
 std::string evidence_text(const client::Assurance& assurance) {
   std::string others = "No other country remains possible";
@@ -114,9 +112,8 @@ std::string listed_as(const ListOptions& options, const Verdict& chosen, const R
 }
 
 std::string closing_torrc(const ListOptions& options, std::string_view comment) {
-  return fmt::format("{} {}\n{}{}{}", kTorrcMark, comment,
-                     options.out.empty() ? "" : "# Only a follower opens this hop, through Tor's control port.\n",
-                     options.is_behind_tor ? fmt::format("{} 1\n", kHoldsStreams) : "",
+  return fmt::format("{} {}\n# Only `fetch --follow --out` opens this hop, through Tor's control port.\n{}{}",
+                     kTorrcMark, comment, options.is_behind_tor ? fmt::format("{} 1\n", kHoldsStreams) : "",
                      client::torrc_of(options.closing_settings()));
 }
 
@@ -130,9 +127,8 @@ client::Selection ListOptions::selection() const {
   client::Settings settings = filter_settings;
   if (!groups.empty()) settings.emplace_back("groups", groups);
   if (!consensus.empty()) settings.emplace_back("consensus", consensus);
-  const bool is_for_a_running_tor = is_torrc() && !out.empty();
-  if (!hop.empty() && (!consensus.empty() || is_for_a_running_tor)) settings.emplace_back("hop", hop);
-  return {settings, client::Spelling::kOption, is_for_a_running_tor};
+  if (!hop.empty() && (!consensus.empty() || is_torrc())) settings.emplace_back("hop", hop);
+  return {settings, client::Spelling::kOption, is_torrc()};
 }
 
 RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now,
@@ -142,12 +138,9 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Sele
   if (joined && !joined->skipped.empty()) {
     tell("skipped {} of its routers; first {}", joined->skipped.size(), joined->skipped[0]);
   }
+  if (joined && joined->is_unchecked) tell("{}", kUncheckedConsensus);
   RelayList list{.epoch = whole.epoch, .valid_until = snapshot.statement.valid_until};
   if (joined) list.valid_until = std::min(list.valid_until, client::usable_until(*joined));
-  if (is_torrc()) {
-    choice.keep_if("format", " torrc, as Tor would use an IPv4 address that was not timed",
-                   [&](std::size_t row) { return whole.relays[row].addresses.ipv4.has_value(); });
-  }
   if (tor != nullptr) {
     client::TorFilter filter = parsed.tor;
     filter.is_dialled_over_ipv6 = tor->dials_ipv6 && filter.hop == client::Hop::kEntry;
@@ -168,14 +161,10 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Sele
   }
 
   const std::string comment = fmt::format("Epoch {}, valid until {}.", whole.epoch.value, utc_text(list.valid_until));
-  list.settings = client::tor_settings(torrc_hop(), chosen.relays, routers, {vanguard_secret, chosen.closed_at});
-  if (out.empty()) {
-    list.text = fmt::format("{} {}\n{}{}", kTorrcMark, comment, torrc_hop() == client::Hop::kEntry ? kOnlyIpv4 : "",
-                            client::torrc_of(list.settings));
-  } else {
-    list.text = closing_torrc(*this, follows ? comment : "By itself, this allows none.");
-  }
-  for (const TorRouter* router : tor != nullptr ? routers : Routers{}) list.routers.insert(router->fingerprint);
+  list.text = closing_torrc(*this, follows ? comment : "By itself, this allows none.");
+  if (tor == nullptr) return list;
+  list.settings = client::tor_settings(torrc_hop(), routers, {vanguard_secret, chosen.closed_at});
+  for (const TorRouter* router : routers) list.routers.insert(router->fingerprint);
   return list;
 }
 
@@ -192,7 +181,7 @@ RelayList ListOptions::refusal(std::string cause) const {
 }
 
 client::TorSettings ListOptions::closing_settings() const {
-  client::TorSettings settings = client::tor_settings(torrc_hop(), {});
+  client::TorSettings settings = client::tor_settings(torrc_hop());
   if (!out.empty()) settings.back().second += "," + mark();
   return settings;
 }
@@ -201,7 +190,7 @@ std::string ListOptions::mark() const {
   const std::string named =
       fmt::format("{} {}", is_behind_tor, std::filesystem::absolute(out).lexically_normal().string());
   const Digest digest = hash_bytes("torrc mark", bytes_of(named));
-  return "$" + to_hex(std::span(digest.bytes).first<kFingerprintBytes>());
+  return kMarkStart + to_hex(std::span(digest.bytes).first<kMarkHashBytes>());
 }
 
 }  // namespace driftway

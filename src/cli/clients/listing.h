@@ -9,6 +9,7 @@
 namespace driftway {
 
 inline constexpr const char* kHoldsStreams = "__LeaveStreamsUnattached";  // Tor's option.
+inline constexpr const char* kMarkStart = "$d81f7aad";  // Of every mark. Real fingerprints are listed in capitals.
 
 struct TorView {  // What a running Tor goes by.
   TorConsensus consensus;
@@ -41,7 +42,7 @@ struct ListOptions {
   client::Selection selection() const;  // Reads the groups. Throws Error, naming the option.
 
   // Reads the consensus afresh, and tells what the filters removed and what the rest stand on. Throws Error, and so
-  // also if there are too few relays. For a file, the text states its expiry, or is a torrc that closes the hop.
+  // also if there are too few relays. A torrc only closes the hop, and any other file states its expiry.
   RelayList list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now,
                  const TorView* tor = nullptr) const;
   RelayList refusal(std::string cause) const;  // It lists only relays that do not exist.
@@ -51,8 +52,9 @@ struct ListOptions {
 
   client::Hop torrc_hop() const { return client::hop_named(hop).value(); }
   client::TorSettings closing_settings() const;
-  std::string mark()
-      const;  // One more relay that does not exist, by which a follower knows the Tor that reads its file.
+
+  // One more relay that does not exist, by which a follower knows the Tor that reads its file.
+  std::string mark() const;
 };
 
 }  // namespace driftway

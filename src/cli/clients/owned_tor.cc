@@ -25,15 +25,16 @@ std::vector<std::string> parts_of(std::string_view text, std::string_view separa
   return parts;
 }
 
-// The fingerprint at the hop, of a line of `circuit-status`: ID STATUS $FINGERPRINT~NICKNAME,... FLAGS
+// The routers at the hop, of a line of `circuit-status`: ID STATUS $FINGERPRINT~NICKNAME,... FLAGS
 // A circuit of one hop only fetches Tor's directory, and an internal one has no exit.
-std::optional<std::string> router_at(Hop hop, const std::string& circuit) {
+std::vector<std::string> routers_at(Hop hop, const std::string& circuit) {
   const std::vector<std::string> words = parts_of(circuit, " ");
-  if (words.size() < 3 || !words[2].starts_with('$') || circuit.contains("ONEHOP_TUNNEL")) return std::nullopt;
+  if (words.size() < 3 || !words[2].starts_with('$') || circuit.contains("ONEHOP_TUNNEL")) return {};
   const std::vector<std::string> path = parts_of(words[2], ",");
-  if (hop == Hop::kEntry) return tor_fingerprint(path.front());
-  if (hop == Hop::kMiddle) return path.size() > 1 ? tor_fingerprint(path[1]) : std::nullopt;
-  return words[1] == "BUILT" && !circuit.contains("IS_INTERNAL") ? tor_fingerprint(path.back()) : std::nullopt;
+  if (hop == Hop::kEntry) return {path.front()};
+  if (hop == Hop::kMiddle) return {path.begin() + 1, path.end() - (path.size() > 2 ? 1 : 0)};
+  if (words[1] != "BUILT" || circuit.contains("IS_INTERNAL")) return {};
+  return {path.back()};
 }
 
 }  // namespace
@@ -118,7 +119,7 @@ void OwnedTor::take_over() {
 // SAVECONF replaces the torrc by what Tor has in its memory, and tells of it only if Tor did not write the old one. So
 // no list may follow until the old one is back, and the hop is closed without the mark.
 void OwnedTor::undo_saving() {
-  closed_ = client::tor_settings(hop_, {});
+  closed_ = client::tor_settings(hop_);
   set(closed_);
   tor_->attempt("SAVECONF");
   throw Error("SAVECONF would keep the list for good, so the hop is closed. Put the old torrc back, and reload Tor");
@@ -154,13 +155,18 @@ void OwnedTor::look() {
 }
 
 void OwnedTor::enforce() {
+  const std::string present = tor_->option(closed_.back().first);
+  if (present.contains(kMarkStart) && !present.contains(options_.mark())) {
+    closed_.clear();  // The hop is no longer this follower's to close.
+    throw Error("it has since read another fragment for that hop");
+  }
   if (!has_list()) list_ = {};
   const bool is_open = !list_.routers.empty();
   const bool is_behind = !own_user_.empty();
   client::TorSettings settings = is_open ? list_.settings : closed_;
   if (is_open || is_behind)
     settings.back().second = (is_open ? settings.back().second : "0.0.0.0/0") + "," + options_.mark();
-  const bool is_new = tor_->option(settings.back().first) != settings.back().second;
+  const bool is_new = present != settings.back().second;
   if (is_behind) settings.emplace_back(kHoldsStreams, "1");
   if (hop_ == Hop::kEntry && view_ && !view_->dials_ipv6) settings.emplace_back("ClientUseIPv6", "0");
   // A conflux set that is half built when the list changes goes on to its old exit. But a relay needs conflux for
@@ -196,9 +202,11 @@ void OwnedTor::set(const client::TorSettings& settings) {
 
 // Tor puts no new stream on them, but those that are open would go on.
 void OwnedTor::close_unlisted_circuits() {
+  const auto is_listed = [&](const std::string& name) {
+    return list_.routers.contains(tor_fingerprint(name).value_or(""));
+  };
   for (const std::string& circuit : parts_of(tor_->info("circuit-status").value_or(""), "\n")) {
-    const std::optional<std::string> router = router_at(hop_, circuit);
-    if (!router || list_.routers.contains(*router) || is_own(circuit)) continue;
+    if (is_own(circuit) || std::ranges::all_of(routers_at(hop_, circuit), is_listed)) continue;
     tor_->attempt("CLOSECIRCUIT " + circuit.substr(0, circuit.find(' ')));
   }
 }
