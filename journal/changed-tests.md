@@ -188,7 +188,7 @@ With that, the bound on flapping went from 0.312 to 0.327%. It had been 0.34% be
 
 ## When Tor's list moved into its memory
 
-[The design](owned-tor.md) changed what `fetch` promises. No second model has judged these yet.
+[The design](owned-tor.md) changed what `fetch` promises. The next section judges these.
 
 | Tests | Change |
 |---|---|
@@ -204,3 +204,43 @@ With that, the bound on flapping went from 0.312 to 0.327%. It had been 0.34% be
 
 These parts were each taken out in turn, and a test then failed: ownership, the timer, the child of process 1, the closing of circuits, the reload that reads no file, no spare circuits, the first circuit, the undoing of `SAVECONF`,
 the holding and the closing of strangers' streams, both limits on IPv6, the refusal in a replaced file, and the check of the secret's mode. Two of those tests first had to be made stricter.
+
+## From 0.4.0 to 0.5.0
+
+A model that wrote none of these changes read the difference from 17068b00 in `tests`, `lab/sim` and `lab/history`, and ran the suites of Tor, choices, proxies and the directory's feed.
+
+### Eased, and restored
+
+`faults.tor.no_third_hop_…` had gone from 100 streams 2 s apart to 20 streams 1 s apart. Its new check for spare circuits aims at the known cause alone, so both numbers are back. It passes, in 269 s.
+
+### Looser
+
+| Test | Judgement |
+|---|---|
+| `NewRulesInASmallNetwork.WaitIfMostGoBack…`, `NewRules.SeatNoDeadInPlace…` | Two assertions became expected failures when the switch under test became that from version 4. A third went the other way. They show [an open bug](bugs/going-back-late-seats-the-dead.md). |
+| `faults.two_releases`, the switch, and the outside check's `switch` | With no newer rules, no real node of 0.4.0 meets a switch. The first must come back when nodes offer version 5. |
+| `tests/attacks` | Version 4 keeps its eight seeds and every bound. Version 5 plays two seeds, and its failures are listed as expected. It has not shown that it is as strict. |
+| `format1.commands`, the relaunch | It now takes a build of 0.4.0, which CI has, and checks one member's old epochs where it checked four. Nodes no longer pass those on. |
+| Two of `faults.choice`, on malformed command lines | The promise is weaker: the file stays. But no file now holds a list without its expiry. |
+
+### As strict
+
+| Test | Why |
+|---|---|
+| The keeper's and the gate's tests, quarantine, fetching by parts, format 1's relaunch, and the simulator's seeds on version 2 | Their code is gone. Seeds keep their numbers, and three in four still switch rules among the faults. |
+| The other rows of the last section | What left a file's text is checked in a real Tor. A stream that waits may rightly leave once a list is back, so the site is checked before that. |
+| `faults.directory_feed`, sources 1 and 3 hours old for 20 and 30, and the fast clock's | An older source is now refused outright, so the old inputs would no longer reach these checks. Three hours is the stricter bound. |
+| `AtlasProbes`, `Study.Atlas`, the page's radius | A disconnected probe loses its address, and a circle of 3,196 km shows no point. The status and the country are still demanded. |
+| `ASSERT` to `EXPECT` in `tests/attacks` | A failure still fails the test. |
+| The simulator's `holds_ticket` | It denies more tickets, after a rollback or a move. That is stricter for each signature, and excuses more pauses, but only where the fault really took the ticket. Two new scenes show one each. |
+| Four of `AddARelay` | Their epochs now have few reports, or the stopped newcomer would be evicted before it has the seat that they test. Their demands are the same. |
+
+### Changed by the judge
+
+Nobody else has checked these.
+
+| Test | Change |
+|---|---|
+| Printed torrcs in `faults.tor`, `faults.choice` and `TorChoice` | [They have no list now](bugs/other-ways-for-a-list-to-stay.md), so tests of what it held are deleted, or use routers. |
+| `faults.tor.tor_enters_only_…` | Its check of links moved from a printed torrc to a followed one. It failed once on the Tor that prefers IPv6, with a link to an authority, which the manual allows for a first directory. That Tor's circuits are checked instead. |
+| `faults.directory_feed.only_a_private_network_…` | A consensus with no public address is [no longer checked by default](bugs/tors-signatures-are-not-checked.md). That is a weaker promise to test networks. |
