@@ -29,6 +29,8 @@ Members can then stop leaving silent newcomers out of their lists. Nodes must wa
 
 In the first state of version 5, each relay that was steady in the last day and has ever reported is `Attendance::of_founder()`. The places are `places_after_close(0, ...)` of those. So an outage at the switch takes no place away.
 
+Once nodes offer version 5, `tests/faults/two_releases_test.py` needs its switch on real nodes back, which 17068b00 had for the last one.
+
 Version 4's draw is frozen, which leaves three hazards. Each is a pause that loses nothing.
 
 | Hazard | It ends when |
