@@ -1,16 +1,31 @@
 #include "rule/dissent.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/parallel.h"
 
 namespace driftway::rule5 {
 namespace {
 
+constexpr std::uint64_t kColludingPercent = 15;
 using Flags = std::vector<std::uint8_t>;  // By relay.
 
-// A third of the witnesses, but never one alone. Any fewer, and colluders could split every town at once.
-std::uint32_t dissenters_to_split(std::uint32_t witnesses) { return std::max((witnesses + 2) / 3, 2U); }
+struct Tally {
+  std::uint64_t witnesses = 0;
+  std::uint64_t dissenters = 0;
+};
+
+// A third of a town's witnesses always split it. But a flood of keys can outnumber any town, so a few do if the rest
+// could all collude. Colluders could then split every town at once, so it takes more the more dissent is elsewhere.
+bool is_split(const Tally& town, const Tally& all, std::uint64_t relays) {
+  if (town.dissenters < 2) return false;
+  if (3 * town.dissenters >= town.witnesses) return true;
+  if (100 * (town.witnesses - town.dissenters) > kColludingPercent * relays) return false;
+  const std::uint64_t usual =
+      town.witnesses * (all.dissenters - town.dissenters) / std::max<std::uint64_t>(all.witnesses - town.witnesses, 1);
+  return town.dissenters >= 2 + square_root(town.witnesses) / 6 + 5 * usual;
+}
 
 // By town: how many of its witnesses pass a test.
 std::vector<std::uint32_t> count_witnesses(const Evidence& evidence, const auto& passes) {
@@ -78,9 +93,10 @@ std::vector<Footing> footings_of(const Evidence& evidence) {
   const auto dissenters = count_witnesses(evidence, [&](std::uint32_t relay) { return footings[relay].dissents; });
   const auto lack_ipv6 =
       count_witnesses(evidence, [&](std::uint32_t relay) { return evidence.subjects[relay].families == kIpv4; });
+  const Tally all{std::reduce(witnesses.begin(), witnesses.end()), std::reduce(dissenters.begin(), dissenters.end())};
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     const std::uint32_t town = evidence.town_of(relay);
-    footings[relay].in_split_town = dissenters[town] >= dissenters_to_split(witnesses[town]);
+    footings[relay].in_split_town = is_split({witnesses[town], dissenters[town]}, all, evidence.size());
     // With IPv6 alone it could keep out of the sight of a town that lacks it.
     footings[relay].estranged |= lack_ipv6[town] > 0 && evidence.subjects[relay].families == kIpv6;
   }

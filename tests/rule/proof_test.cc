@@ -86,6 +86,28 @@ TEST_P(AnyWeights, ASplitTownCannotProveItself) {
   }
 }
 
+TEST_P(AnyWeights, AFewHonestWitnessesHoldATownAgainstAFlood) {
+  Toy toy(weights());
+  toy.add_honest(700, kFrankfurt);
+  toy.add_honest(15, kNewYork);
+  const auto liars = toy.add_liars(120, kNewYork, kDallas);
+  toy.play();
+  EXPECT_EQ(toy.verified(liars), 0);
+}
+
+TEST(Proof, DissentInEveryTownSplitsNone) {
+  Random random(hash_of("world", 3), "claims");
+  Toy toy(*hostile_weights().front());
+  std::vector<Toy::Relays> towns;
+  for (int town = 0; town < 12; ++town) {
+    const Claim claim = anywhere_in_america(random);
+    towns.push_back(toy.add_honest(34, claim));
+    toy.add_liars(6, claim, kFrankfurt);
+  }
+  toy.play();
+  for (const Toy::Relays town : towns) EXPECT_EQ(toy.verified(town), 34);
+}
+
 TEST(Proof, NoLuckOfTheDrawFreesAPartyOfAboutHalf) {
   for (std::uint32_t honest = 2; honest < 60; honest += 1 + honest / 8) {
     for (const std::uint32_t lying : {honest - 1, honest, honest + 1, 3 * honest / 2}) {
@@ -241,7 +263,7 @@ TEST(Proof, AnotherTownProvesTheHonestPartyOfASplitOne) {
   EXPECT_EQ(toy.verified(liars), 0);
 }
 
-TEST(Proof, AFewDissentersDoNotCostALoneHub) {
+TEST(Proof, AFewDissentersDoNotCostAHubThatIsTooLargeToCollude) {
   Toy toy(*hostile_weights().front());
   const auto hub = toy.add_honest(200, kNewYork);
   toy.add_liars(40, kNewYork, kDallas);
