@@ -1,7 +1,7 @@
 # Version 4's scenarios, played against version 5
 
 Version 5 must reopen no attack that version 4 closed, and should end its open bugs. So the scenarios of both moved to `tests/attacks`, where each is compiled once for each version, with the same bounds.
-**With weights `34861386`, version 5 misses that aim.** It fails 126 of 318 scenarios, and 112 of those fail a check that version 4 passes.
+**With weights `4961ebd7`, version 5 misses that aim.** It fails 100 of 318 scenarios, and 85 of those fail a check that version 4 passes.
 
 Three things qualify these figures.
 
@@ -13,13 +13,12 @@ Three things qualify these figures.
 
 | Bug | Scenarios that fail | Of those, by a check that version 4 passes |
 |---|---|---|
-| [version-5-verifies-movers](bugs/version-5-verifies-movers.md) | 30 | 28 |
-| [version-5-refuses-honest-towns](bugs/version-5-refuses-honest-towns.md) | 29 | 26 |
-| [version-5-admits-liars-in-a-fault](bugs/version-5-admits-liars-in-a-fault.md) | 19 | 19 |
-| [version-5-lets-founders-take-a-town](bugs/version-5-lets-founders-take-a-town.md) | 14 | 12 |
-| [version-5-verifies-alike-worlds](bugs/version-5-verifies-alike-worlds.md) | 12 | 6 |
+| [version-5-refuses-honest-towns](bugs/version-5-refuses-honest-towns.md) | 34 | 28 |
+| [version-5-admits-liars-in-a-fault](bugs/version-5-admits-liars-in-a-fault.md) | 13 | 13 |
+| [version-5-verifies-alike-worlds](bugs/version-5-verifies-alike-worlds.md) | 13 | 8 |
+| [version-5-verifies-movers](bugs/version-5-verifies-movers.md) | 12 | 11 |
+| [version-5-lets-founders-take-a-town](bugs/version-5-lets-founders-take-a-town.md) | 11 | 9 |
 | [version-5-mistakes-address-families](bugs/version-5-mistakes-address-families.md) | 9 | 9 |
-| [version-5-believes-escorts](bugs/version-5-believes-escorts.md) | 5 | 5 |
 | [version-5-keeps-newcomers-out](bugs/version-5-keeps-newcomers-out.md) | 4 | 4 |
 | [version-5-misnames-some-findings](bugs/version-5-misnames-some-findings.md) | 4 | 3 |
 
@@ -27,7 +26,7 @@ Of the 7 attacks on a Tor-like network, at 2,000 relays on drawn routes, it fail
 
 ## Version 4's open bugs
 
-Fixed: 16, Open: 8, Open, and worse: 3, Not played: 2, Two worlds: 1. "Two worlds" means that only pairs of worlds with the same reports are left, in which version 5 verifies.
+Fixed: 15, Open: 9, Open, and worse: 3, Not played: 2, Two worlds: 1. "Two worlds" means that only pairs of worlds with the same reports are left, in which version 5 verifies.
 All stay listed as open, since nodes still run version 4. The arena's cases are those of `tests/lab_arena`, in % of the worst epoch, for version 4 → version 5 with weights `34861386`.
 
 | Bug | Its checks that version 5 passes | Its cases in the arena | Under version 5 |
@@ -40,7 +39,7 @@ All stay listed as open, since nodes still run version 4. The arena's cases are 
 | [a-thin-first-epoch-seats-liars](bugs/a-thin-first-epoch-seats-liars.md) |  | `spread` 3.3 → 9.5 accepted, `spread` 3.3 → 0.0 accepted | Open, and worse |
 | [movers-leave-during-an-outage](bugs/movers-leave-during-an-outage.md) |  | `blackout` 10.7 → 0.2 accepted | Fixed |
 | [a-slow-uplink-admits-movers](bugs/a-slow-uplink-admits-movers.md) | 1 of 1 |  | Fixed |
-| [alike-worlds-are-judged-unsafely](bugs/alike-worlds-are-judged-unsafely.md) | 3 of 9 |  | Two worlds |
+| [alike-worlds-are-judged-unsafely](bugs/alike-worlds-are-judged-unsafely.md) | 4 of 9 |  | Two worlds |
 | [few-witnesses-leave-newcomers-contested](bugs/few-witnesses-leave-newcomers-contested.md) | 1 of 1 |  | Fixed |
 | [an-honest-crowd-is-refused-for-good](bugs/an-honest-crowd-is-refused-for-good.md) | 1 of 1 |  | Fixed |
 | [a-few-dissenters-refuse-a-dominant-hub](bugs/a-few-dissenters-refuse-a-dominant-hub.md) | 1 of 1 |  | Fixed |
@@ -56,7 +55,7 @@ All stay listed as open, since nodes still run version 4. The arena's cases are 
 | [even-split-takes-half-offline](bugs/even-split-takes-half-offline.md) | 0 of 1 |  | Open |
 | [slander-that-spares-the-far-refuses-a-continent](bugs/slander-that-spares-the-far-refuses-a-continent.md) | 2 of 3 |  | Open |
 | [a-cut-between-two-providers-refuses-new-york](bugs/a-cut-between-two-providers-refuses-new-york.md) | 1 of 1 |  | Fixed |
-| [false-silence-refuses-much-of-europe](bugs/false-silence-refuses-much-of-europe.md) | 1 of 1 |  | Fixed |
+| [false-silence-refuses-much-of-europe](bugs/false-silence-refuses-much-of-europe.md) | 0 of 1 |  | Open |
 | [not-in-drops-remote-countries](bugs/not-in-drops-remote-countries.md) | 0 of 1 |  | Open |
 | [an-outage-refuses-the-survivors](bugs/an-outage-refuses-the-survivors.md) | 0 of 1 |  | Open |
 | [false-silence-keeps-newcomers-out](bugs/false-silence-keeps-newcomers-out.md) | 1 of 1 |  | Fixed |
