@@ -22,22 +22,23 @@ Three things qualify these figures.
 | [version-5-keeps-newcomers-out](bugs/version-5-keeps-newcomers-out.md) | 4 | 4 |
 | [version-5-misnames-some-findings](bugs/version-5-misnames-some-findings.md) | 4 | 3 |
 
-Of the 7 attacks on a Tor-like network, at 2,000 relays on drawn routes, it fails `TorLike.FoundersDoNotOutvoteATown`.
+Of the 7 attacks on a Tor-like network, at 2,000 relays on drawn routes, it fails `TorLike.FoundersDoNotOutvoteATown`. The founders take one of its eight towns whole, as they do at 9,000 relays on the anchors' routes.
+One case of the arena is [far worse than under version 4](bugs/version-5-accepts-liars-with-several-hosts.md).
 
 ## Version 4's open bugs
 
-Fixed: 15, Open: 9, Open, and worse: 3, Not played: 2, Two worlds: 1. "Two worlds" means that only pairs of worlds with the same reports are left, in which version 5 verifies.
-All stay listed as open, since nodes still run version 4. The arena's cases are those of `tests/lab_arena`, in % of the worst epoch, for version 4 → version 5 with weights `34861386`.
+Fixed: 16, Open: 9, Open, and worse: 2, Not played: 2, Two worlds: 1. "Two worlds" means that only pairs of worlds with the same reports are left, in which version 5 verifies.
+All stay listed as open, since nodes still run version 4. The arena's cases are those of `tests/lab_arena`, in % of the worst epoch, for version 4 → version 5 with weights `4961ebd7`.
 
 | Bug | Its checks that version 5 passes | Its cases in the arena | Under version 5 |
 |---|---|---|---|
-| [escorts-carry-newcomers-in](bugs/escorts-carry-newcomers-in.md) |  | `long-siege` 1.5 → 0.0 accepted, `late-escorted` 1.6 → 2.4 accepted | Open |
+| [escorts-carry-newcomers-in](bugs/escorts-carry-newcomers-in.md) |  | `long-siege` 1.5 → 0.0 accepted, `late-escorted` 1.6 → 0.0 accepted | Fixed |
 | [real-routes-dismiss-a-towns-dissent](bugs/real-routes-dismiss-a-towns-dissent.md) | 1 of 1 |  | Fixed |
-| [escorted-founders-pass](bugs/escorted-founders-pass.md) | 1 of 1 | `escorted` 8.0 → 1.1 accepted | Open |
-| [thinly-watched-towns-are-taken](bugs/thinly-watched-towns-are-taken.md) | 0 of 2 | `small` 23.7 → 56.2 accepted, `late-movers` 3.4 → 0.0 accepted, `late-empty` 16.8 → 2.5 accepted | Open, and worse |
-| [well-chosen-hosts-pass](bugs/well-chosen-hosts-pass.md) |  | `anycast` 1.8 → 6.5 accepted, `quick` 14.7 → 3.4 accepted | Open, and worse |
-| [a-thin-first-epoch-seats-liars](bugs/a-thin-first-epoch-seats-liars.md) |  | `spread` 3.3 → 9.5 accepted, `spread` 3.3 → 0.0 accepted | Open, and worse |
-| [movers-leave-during-an-outage](bugs/movers-leave-during-an-outage.md) |  | `blackout` 10.7 → 0.2 accepted | Fixed |
+| [escorted-founders-pass](bugs/escorted-founders-pass.md) | 1 of 1 | `escorted` 8.0 → 0.0 accepted | Fixed |
+| [thinly-watched-towns-are-taken](bugs/thinly-watched-towns-are-taken.md) | 0 of 2 | `small` 23.7 → 27.6 accepted, `late-movers` 3.4 → 0.0 accepted, `late-empty` 16.8 → 1.0 accepted | Open, and worse |
+| [well-chosen-hosts-pass](bugs/well-chosen-hosts-pass.md) |  | `anycast` 1.8 → 96.3 accepted, `quick` 14.7 → 1.1 accepted | Open, and worse |
+| [a-thin-first-epoch-seats-liars](bugs/a-thin-first-epoch-seats-liars.md) |  | `spread` 3.3 → 2.7 accepted, `spread` 3.3 → 0.0 accepted | Open |
+| [movers-leave-during-an-outage](bugs/movers-leave-during-an-outage.md) |  | `blackout` 10.7 → 0.0 accepted | Fixed |
 | [a-slow-uplink-admits-movers](bugs/a-slow-uplink-admits-movers.md) | 1 of 1 |  | Fixed |
 | [alike-worlds-are-judged-unsafely](bugs/alike-worlds-are-judged-unsafely.md) | 4 of 9 |  | Two worlds |
 | [few-witnesses-leave-newcomers-contested](bugs/few-witnesses-leave-newcomers-contested.md) | 1 of 1 |  | Fixed |
@@ -45,13 +46,13 @@ All stay listed as open, since nodes still run version 4. The arena's cases are 
 | [a-few-dissenters-refuse-a-dominant-hub](bugs/a-few-dissenters-refuse-a-dominant-hub.md) | 1 of 1 |  | Fixed |
 | [bad-routes-refuse-a-fleet-of-founders](bugs/bad-routes-refuse-a-fleet-of-founders.md) | 0 of 2 |  | Open |
 | [previews-miss-in-wild-worlds](bugs/previews-miss-in-wild-worlds.md) |  |  | Not played: it needs nodes |
-| [a-quarrel-at-the-launch-lasts](bugs/a-quarrel-at-the-launch-lasts.md) |  | `calm` 93.8 → 96.2 verified | Fixed |
-| [attacks-cost-over-a-twentieth](bugs/attacks-cost-over-a-twentieth.md) | 1 of 1 | `thin` 93.7 → 96.8 verified, `empty` 88.4 → 99.2 verified, `shunning` 91.0 → 92.7 verified | Open |
+| [a-quarrel-at-the-launch-lasts](bugs/a-quarrel-at-the-launch-lasts.md) |  | `calm` 93.8 → 95.3 verified | Fixed |
+| [attacks-cost-over-a-twentieth](bugs/attacks-cost-over-a-twentieth.md) | 1 of 1 | `thin` 93.7 → 96.8 verified, `empty` 88.4 → 99.2 verified, `shunning` 91.0 → 92.5 verified | Open |
 | [a-quick-spell-becomes-the-standard](bugs/a-quick-spell-becomes-the-standard.md) | 1 of 1 |  | Fixed |
 | [congestion-at-home-passes-for-a-move](bugs/congestion-at-home-passes-for-a-move.md) | 1 of 1 |  | Fixed |
 | [a-thin-launch-waits-for-good](bugs/a-thin-launch-waits-for-good.md) | 1 of 1 |  | Fixed |
 | [lost-reports-prolong-a-rift](bugs/lost-reports-prolong-a-rift.md) | 1 of 1 |  | Fixed |
-| [verdicts-flap](bugs/verdicts-flap.md) |  | `calm` 0.33 → 0.08 flapping | Fixed |
+| [verdicts-flap](bugs/verdicts-flap.md) |  | `calm` 0.33 → 0.24 flapping | Open |
 | [even-split-takes-half-offline](bugs/even-split-takes-half-offline.md) | 0 of 1 |  | Open |
 | [slander-that-spares-the-far-refuses-a-continent](bugs/slander-that-spares-the-far-refuses-a-continent.md) | 2 of 3 |  | Open |
 | [a-cut-between-two-providers-refuses-new-york](bugs/a-cut-between-two-providers-refuses-new-york.md) | 1 of 1 |  | Fixed |

@@ -33,6 +33,7 @@ So each attack needs its honest twin, and each kind its flawless form.
 
 **That was not enough for the scenarios.** Weights `2a8447b4` failed 124 of 318. Weights `34861386`, fitted further on the wider worlds and behind a mended proof, failed 126, and many of them were other ones.
 Fewer founders took towns, and more movers stayed. Over the same step, the arena's `anycast` case fell from 66.5% accepted to 6.5, and its `quick` case from 52.1 to 3.4, while `small` rose from 26.0 to 56.3.
+The shipped weights, `4961ebd7`, behind a proof in which a few dissenters can split a town, fail 100. They accept 96.3% of that `anycast` case.
 What must hold in every small world, such as that a crowd cannot outvote a town's witnesses, should therefore be in the proof, and not left to a fit.
 
 ## Kinds that a tester added
