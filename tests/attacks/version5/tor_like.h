@@ -83,6 +83,7 @@ class TorLike {
     add(claim, host, dice.between(0.05, 0.3));
     network.machines.back().colludes = true;
   }
+  void move_away(std::uint32_t relay) { hosted_[relay].host = host_for(hosted_[relay].claim); }
 
   // All but the colluders' share.
   Relays add_volunteers(double homes = 0.2) {
