@@ -15,7 +15,7 @@ namespace driftway::rule5 {
 
 inline constexpr std::int32_t kNextTownKm = 100;  // A nearer witness is a neighbour, whatever its town.
 
-// A newcomer's first proof must put it so near, since real routes beat the fastest curve by up to a fifth.
+// A newcomer's first proof must put it so near, since many real routes beat the fastest curve.
 inline constexpr std::int32_t kFirstProofKm = 800;
 
 // In epochs.
