@@ -114,3 +114,25 @@ The machine had a load of 50 to 100 from other work.
 - **The two releases.** Only nodes of the last release said that they were short of CPU. This build's probes have real-time priority, and shared their cores.
 - **The outside check** had seed 41, and the simulator seeds from 500001.
 - **`full-everything`** stopped at its cut directory, which nodes [now refuse](bugs/short-directory-unverifies.md), as their logs show. The scenario demanded that they read it, and now demands that they keep the whole one.
+
+## The upgrade from 0.4.0 to 0.5.0
+
+Both releases run version 4, and the check had gone stale. It could not start, it demanded positions that are no longer shown, and only some hosts ever went back to the release.
+Its test of itself always altered epoch 2. By reading, that crashed it on 205456d5, where many epochs were incomplete. It now finds a complete one.
+A model that wrote none of the product mended these, and added `old-genesis`, exports through keepers and across releases, the stated network size, and a list's expiry.
+
+Each run had seed 1, a build with `-O1`, and two cores of a machine with a load of 65 to 100. Checkers and one other run shared those at times, so no timing is from quiet cores.
+No run showed a fork, a second verdict or a lost `saved`. All nodes agreed within 7 s of each healing.
+
+| Commit | Scenario | Epochs | Faults | Seconds | Result |
+|---|---|---|---|---|---|
+| 9084fea0 | `switch` | 64 | 51 | 406 | **Failed** by the check's own error: its new auditor asked a follower that had no public listener. Nothing else was violated. It was not run again. |
+| d4aa520a | `back-and-forth` | 65 | 119 | 735 | Passed |
+| d4aa520a | `old-genesis` | 29 | 47 | 302 | Passed |
+| d4aa520a | `old-genesis`, with fewer faults | 40 | 37 | 328 | **Failed,** since an archive node that had lost its disk served no verdicts of version 3. The manual says so, and the checker now excuses just those. The same record then passed. |
+| d4aa520a | `everything` | 68 | 62 | 475 | Passed. All 33 plants were caught. |
+| d4aa520a | `disks` | 105 | 39 | 712 | Passed |
+
+The first storms of `old-genesis` and `back-and-forth`, at two faults an epoch, left no quorum for much of the time, and so sealed few epochs beside the release. They now have 1.3. `back-and-forth` was not run again at that rate.
+All 24 plants of details were caught in its record. In that of `everything` one is not, since its promise is checked only where the directory never changes.
+The other scenarios were not run, nor was the history check, whose `liars-upgrade` no longer waits for a notice unless this build has newer rules.
