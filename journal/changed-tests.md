@@ -220,6 +220,7 @@ A model that wrote none of these changes read the difference from 17068b00 in `t
 | `NewRulesInASmallNetwork.WaitIfMostGoBack…`, `NewRules.SeatNoDeadInPlace…` | Two assertions became expected failures when the switch under test became that from version 4. A third went the other way. They show [an open bug](bugs/going-back-late-seats-the-dead.md). |
 | `faults.two_releases`, the switch, and the outside check's `switch` | With no newer rules, no real node of 0.4.0 meets a switch. The first must come back when nodes offer version 5. |
 | `tests/attacks` | Version 4 keeps its eight seeds and every bound. Version 5 plays two seeds, and its failures are listed as expected. It has not shown that it is as strict. |
+| The outside check's `back-and-forth` | Its second storm has outages and lost disks, so only the first of two still has faults during a catch-up. It is wider, but has half as many of those. It was not restored, since no run could be made. |
 | `format1.commands`, the relaunch | It now takes a build of 0.4.0, which CI has, and checks one member's old epochs where it checked four. Nodes no longer pass those on. |
 | Two of `faults.choice`, on malformed command lines | The promise is weaker: the file stays. But no file now holds a list without its expiry. |
 
@@ -234,6 +235,7 @@ A model that wrote none of these changes read the difference from 17068b00 in `t
 | `ASSERT` to `EXPECT` in `tests/attacks` | A failure still fails the test. |
 | The simulator's `holds_ticket` | It denies more tickets, after a rollback or a move. That is stricter for each signature, and excuses more pauses, but only where the fault really took the ticket. Two new scenes show one each. |
 | Four of `AddARelay` | Their epochs now have few reports, or the stopped newcomer would be evicted before it has the seat that they test. Their demands are the same. |
+| The outside check | It excuses only the positions that are no longer shown, and checks more. Its plants take a complete epoch in place of the second. |
 
 ### Changed by the judge
 
