@@ -8,8 +8,11 @@ function(driftway_library name)
   target_link_libraries(driftway_${name} PUBLIC ${ARGN})
 endfunction()
 
-# A test in these suites fails if it starts a thread. So TSan could find nothing in them, and its build leaves them out.
-set(threadless attacks beacon geo lab_arena lab_churn lab_sim lab_world log protocol roster rule2 rule3)
+# A test in these suites fails if it starts a thread, so TSan could find nothing in it, and does not run it.
+# In the second list, that holds for all but the tests that have Thread in their names.
+set(threadless attacks beacon directory geo lab_arena lab_churn lab_sim lab_verloc lab_wide lab_world log protocol roster
+               rule2 rule3)
+set(seldom_threaded audit rule)
 if(DRIFTWAY_SANITIZE STREQUAL thread)
   list(TRANSFORM threadless PREPEND tests/ OUTPUT_VARIABLE left_out)
 endif()
@@ -20,10 +23,17 @@ function(driftway_test name)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
                                                 UNITY_BUILD ${DRIFTWAY_TESTS_IN_UNITS})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
-  if(name IN_LIST threadless)
+  set(filter *)
+  if(name IN_LIST seldom_threaded)
+    target_compile_definitions(${name}_test PRIVATE NAMED_TESTS_MAY_START_THREADS)
+    if(DRIFTWAY_SANITIZE STREQUAL thread)
+      set(filter *Thread*)
+    endif()
+  endif()
+  if(name IN_LIST threadless OR name IN_LIST seldom_threaded)
     target_sources(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/support/one_thread.cc)
   endif()
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300)
+  gtest_discover_tests(${name}_test TEST_FILTER ${filter} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300)
   set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${PROJECT_SOURCE_DIR}/cmake/long-tests.cmake)
 endfunction()
 
