@@ -15,8 +15,13 @@ set_tests_properties(
   Joins.ThatAreRefusedAreForeseen
   RemoteArchiveTest.OutwaitsAFullQueueOfOtherExports
   RemoteArchiveTest.OutwaitsARationThatOtherExportsUseUpForOverAMinute
+  Rests.ThatColludersBringAboutDelayNoReturningNode
+  Rule5.GivesTheSameBytesOnEveryMachineAndAnyNumberOfThreads
   SharedLine.ALongExportTakesMinutesBesideTwoHundredNewAddresses
   SharedLine.AnExportHasMostOfItsShareBesideAddressesThatHaveTakenMore
+  Skipping.EndsWheneverItsSourceDies
   ThinLines.BringAnOldEpochLittleMoreThanOnce
   ThinLines.CarryABlockWhoseReportsWereSignedTwice
+  Tickets.GiveNoLaterSeatToAnImageOfARunningNodeWithoutSeats
+  TwoFifthsLost.PauseTheLogUntilTwoMinutesAfterTheirReturnAtMost
   PROPERTIES COST 60)

@@ -1,7 +1,7 @@
 # The scenarios against one version of the rule. The arguments after the version are what it links.
 function(attacks_test version)
   file(GLOB sources CONFIGURE_DEPENDS *.cc version${version}/*.cc)
-  add_executable(attacks${version}_test ${sources})
+  add_executable(attacks${version}_test ${sources} ${PROJECT_SOURCE_DIR}/tests/support/one_thread.cc)
   set_target_properties(attacks${version}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_compile_definitions(attacks${version}_test PRIVATE RULE_VERSION=${version})
   target_link_libraries(attacks${version}_test PRIVATE ${ARGN} GTest::gtest_main)

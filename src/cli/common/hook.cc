@@ -4,8 +4,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <thread>
+#include <vector>
 
 #include "base/clock.h"
 #include "cli/common/telling.h"
