@@ -6,6 +6,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace budgets_test {
 namespace {
 
 using enum HttpStatus;
@@ -157,4 +158,5 @@ TEST(RenderCacheTest, ALargeResponseIsServedAndKeptThoughTheDiskTakesNoFile) {
 }
 
 }  // namespace
+}  // namespace budgets_test
 }  // namespace driftway::test

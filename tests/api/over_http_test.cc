@@ -5,6 +5,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace over_http_test {
 namespace {
 
 using testing::HasSubstr;
@@ -99,4 +100,5 @@ TEST(RemoteArchiveTest, NamesAMalformedSeal) {
 }
 
 }  // namespace
+}  // namespace over_http_test
 }  // namespace driftway::test

@@ -7,6 +7,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace refresh_files_test {
 namespace {
 
 class RefreshFilesTest : public testing::Test {
@@ -161,4 +162,5 @@ TEST_F(RefreshFilesTest, OnlyTheLastCompleteEpochHasThemAndOnlyInTheKnownSteps) 
 }
 
 }  // namespace
+}  // namespace refresh_files_test
 }  // namespace driftway::test

@@ -11,6 +11,7 @@
 #include "tests/api/served_log.h"
 
 namespace driftway::test {
+namespace routes_test {
 namespace {
 
 using testing::HasSubstr;
@@ -397,4 +398,5 @@ TEST_F(RoutesTest, StatusAndMetricsShowTheView) {
 }
 
 }  // namespace
+}  // namespace routes_test
 }  // namespace driftway::test

@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace basics_test {
 namespace {
 
 TEST(Attacks, FoundersWhoFloodATownAreRefused) {
@@ -109,4 +110,5 @@ TEST(Attacks, ScatteredSlanderCostsFewTheirVerdict) {
 }
 
 }  // namespace
+}  // namespace basics_test
 }  // namespace driftway::attacks

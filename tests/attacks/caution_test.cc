@@ -3,6 +3,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace caution_test {
 namespace {
 
 TEST(Congestion, OfLongRoutesWithinCountriesIsNoMove) {
@@ -51,4 +52,5 @@ TEST(Locate, RulesOutFarCountriesForARemoteTown) {
 }
 
 }  // namespace
+}  // namespace caution_test
 }  // namespace driftway::attacks

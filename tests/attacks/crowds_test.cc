@@ -2,6 +2,7 @@
 #include "tests/attacks/random_world.h"
 
 namespace driftway::attacks {
+namespace crowds_test {
 namespace {
 
 // Points about 300 km around a place in the middle latitudes.
@@ -90,4 +91,5 @@ TEST(Founders, InAFewLateTownsCostThePunctualNothing) {
 }
 
 }  // namespace
+}  // namespace crowds_test
 }  // namespace driftway::attacks

@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace dodges_test {
 namespace {
 
 TEST(Dodging, ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing) {
@@ -148,4 +149,5 @@ TEST(Dodging, ByMakingTheHonestLookCongestedGainsNothing) {
 }
 
 }  // namespace
+}  // namespace dodges_test
 }  // namespace driftway::attacks

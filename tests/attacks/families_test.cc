@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace families_test {
 namespace {
 
 constexpr Families kBoth = kIpv4 | kIpv6;
@@ -176,4 +177,5 @@ TEST(SecondAddress, IsNotVouchedForByFriendsWhileTheHonestAreDown) {
 }
 
 }  // namespace
+}  // namespace families_test
 }  // namespace driftway::attacks

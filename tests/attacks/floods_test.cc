@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace floods_test {
 namespace {
 
 TEST(Flood, OfFoundersCostsOnlyItsOwnTownAndOnlyWhileItLasts) {
@@ -271,4 +272,5 @@ TEST(Movers, OfTwoTownsCannotProveEachOther) {
 }
 
 }  // namespace
+}  // namespace floods_test
 }  // namespace driftway::attacks

@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace founders_test {
 namespace {
 
 TEST(Founders, WhoFloodAnUnwatchedTownAreRefused) {
@@ -133,4 +134,5 @@ TEST(Founders, AtAHubDoNotTakeATownByLookingQuickerFromAbroad) {
 }
 
 }  // namespace
+}  // namespace founders_test
 }  // namespace driftway::attacks

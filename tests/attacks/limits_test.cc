@@ -7,6 +7,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace limits_test {
 namespace {
 
 // One account of the reports. Relays that it does not name are honest, and are where they claim.
@@ -335,4 +336,5 @@ TEST_F(TwoWorlds, FourWhoClaimTheTownAcrossABorderOrOneWhoDoes) {
 }
 
 }  // namespace
+}  // namespace limits_test
 }  // namespace driftway::attacks

@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace long_faults_test {
 namespace {
 
 struct LongFault : testing::Test {
@@ -132,4 +133,5 @@ TEST_F(LongFault, DoesNotLetFarLiarsKeepTheTownRefused) {
 }
 
 }  // namespace
+}  // namespace long_faults_test
 }  // namespace driftway::attacks

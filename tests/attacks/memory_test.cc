@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace memory_test {
 namespace {
 
 // Madrid's witnesses then find them about 20 ms later than before, and nobody else sees a change.
@@ -87,4 +88,5 @@ TEST(Memory, IsNotShedByAnotherAddressFamilyAfterADayOfRefusal) {
 }
 
 }  // namespace
+}  // namespace memory_test
 }  // namespace driftway::attacks

@@ -5,6 +5,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace newcomers_test {
 namespace {
 
 TEST(Newcomers, WhoFloodATownAreRefusedAndCostNothing) {
@@ -254,4 +255,5 @@ TEST(Newcomers, AreNotKeptOutForOverADayByACrowdThatArrivesWithThem) {
 }
 
 }  // namespace
+}  // namespace newcomers_test
 }  // namespace driftway::attacks

@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace outages_test {
 namespace {
 
 TEST(Outage, OfAWholeTownDoesNotHandItToOneWhomItKeptOut) {
@@ -197,4 +198,5 @@ TEST(Fault, OfMoreThanCanColludeCostsNoVerdictsThoughSomeAreDown) {
 }
 
 }  // namespace
+}  // namespace outages_test
 }  // namespace driftway::attacks

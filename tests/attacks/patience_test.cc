@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace patience_test {
 namespace {
 
 struct Patient : testing::Test {
@@ -82,4 +83,5 @@ TEST_F(Patient, FourCannotTakeATownByStallingItForADay) {
 }
 
 }  // namespace
+}  // namespace patience_test
 }  // namespace driftway::attacks

@@ -3,6 +3,7 @@
 #include "tests/attacks/random_world.h"
 
 namespace driftway::attacks {
+namespace properties_test {
 namespace {
 
 struct FaultsAdmitNobody : RandomWorld {};
@@ -452,4 +453,5 @@ TEST_P(RowsPromiseWhatIsKnown, OfAClaimBesideATownThatNobodyElseProves) {
 }
 
 }  // namespace
+}  // namespace properties_test
 }  // namespace driftway::attacks

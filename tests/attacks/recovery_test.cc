@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace recovery_test {
 namespace {
 
 TEST(Dead, AreOfflineThoughColludersReportAnswersFromThem) {
@@ -68,4 +69,5 @@ TEST(SlowHour, OfItsOwnLineAdmitsNoRefusedLiar) {
 }
 
 }  // namespace
+}  // namespace recovery_test
 }  // namespace driftway::attacks

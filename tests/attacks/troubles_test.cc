@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace troubles_test {
 namespace {
 
 TEST(SlowLines, OfThreeCongestedHomesDoNotRefuseTheirTown) {
@@ -172,4 +173,5 @@ TEST(IllWishers, WhoFeignAMoveCannotRefuseAHub) {
 }
 
 }  // namespace
+}  // namespace troubles_test
 }  // namespace driftway::attacks

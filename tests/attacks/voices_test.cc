@@ -4,6 +4,7 @@
 #include "tests/attacks/scenario.h"
 
 namespace driftway::attacks {
+namespace voices_test {
 namespace {
 
 constexpr Families kBothFamilies = kIpv4 | kIpv6;
@@ -311,4 +312,5 @@ TEST(Restart, AfterANeighboursStopCostsTheRestOfTheTownNothing) {
 }
 
 }  // namespace
+}  // namespace voices_test
 }  // namespace driftway::attacks

@@ -4,6 +4,7 @@
 #include "tests/audit/network.h"
 
 namespace driftway::rule4 {
+namespace fields_test {
 namespace {
 
 TEST(Basis, IsNoneForAFounderThatNobodyIsPlacedToTime) {
@@ -203,4 +204,5 @@ TEST(Rejected, IsNotSaidOnTheWordOfOneMisplacedRelayInATinyNetwork) {
 }
 
 }  // namespace
+}  // namespace fields_test
 }  // namespace driftway::rule4

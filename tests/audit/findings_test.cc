@@ -8,6 +8,7 @@
 #include "tests/rule2/network.h"
 
 namespace driftway::rule4 {
+namespace findings_test {
 namespace {
 
 TEST(Findings3, AnHonestNetworkIsVerifiedFromItsFirstEpoch) {
@@ -148,4 +149,5 @@ TEST(Switch3, CostsTheHonestNothingAndAdmitsNoRefusedLiar) {
 }
 
 }  // namespace
+}  // namespace findings_test
 }  // namespace driftway::rule4

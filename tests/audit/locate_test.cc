@@ -6,6 +6,7 @@
 #include "tests/audit/network.h"
 
 namespace driftway::rule4 {
+namespace locate_test {
 namespace {
 
 using testing::Contains;
@@ -86,4 +87,5 @@ TEST_F(Locate, WorksAcrossTheAntimeridian) {
 }
 
 }  // namespace
+}  // namespace locate_test
 }  // namespace driftway::rule4

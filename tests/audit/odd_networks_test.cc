@@ -6,6 +6,7 @@
 #include "tests/audit/network.h"
 
 namespace driftway::rule4 {
+namespace odd_networks_test {
 namespace {
 
 class Oddities {
@@ -133,4 +134,5 @@ TEST(OddNetworks, WithVeryManyCohortsTakeMemoryInProportion) {
 }
 
 }  // namespace
+}  // namespace odd_networks_test
 }  // namespace driftway::rule4

@@ -8,6 +8,7 @@
 #include "geo/integer_math.h"
 
 namespace driftway {
+namespace pairs_test {
 namespace {
 
 TEST(Pairs, OrderAndRepeatsMakeNoDifference) {
@@ -42,4 +43,5 @@ TEST(Pairs, ExactlyTheGivenPairsHaveEntries) {
 }
 
 }  // namespace
+}  // namespace pairs_test
 }  // namespace driftway

@@ -6,6 +6,7 @@
 #include "tests/audit/network.h"
 
 namespace driftway::rule4 {
+namespace proofs_test {
 namespace {
 
 // The chances are SciPy's, for the sum of two binomial counts.
@@ -77,4 +78,5 @@ TEST(Proofs3, TheBestPlacedColludersRarelyReachTheThreshold) {
 }
 
 }  // namespace
+}  // namespace proofs_test
 }  // namespace driftway::rule4

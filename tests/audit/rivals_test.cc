@@ -5,6 +5,7 @@
 #include "tests/audit/network.h"
 
 namespace driftway::test {
+namespace rivals_test {
 namespace {
 
 using scoring::kFalseCircle;
@@ -57,4 +58,5 @@ TEST(Tally, AQuickerAnswerNeverLowersTheProof) {
 }
 
 }  // namespace
+}  // namespace rivals_test
 }  // namespace driftway::test

@@ -4,6 +4,7 @@
 #include "tests/audit/network.h"
 
 namespace driftway::rule4 {
+namespace schedule_test {
 namespace {
 
 std::ptrdiff_t kept(const Draw::Panel& before, const Draw::Panel& after) {
@@ -110,4 +111,5 @@ TEST(Schedule3, AStandingIsSmall) {
 }
 
 }  // namespace
+}  // namespace schedule_test
 }  // namespace driftway::rule4

@@ -4,6 +4,7 @@
 #include "tests/audit/network.h"
 
 namespace driftway::rule4 {
+namespace standing_test {
 namespace {
 
 TEST(Standing, ATownGainsWitnessesSlowly) {
@@ -104,4 +105,5 @@ TEST(Probation, EndsNoSoonerForThoseWhoseIdsComeFirst) {
 }
 
 }  // namespace
+}  // namespace standing_test
 }  // namespace driftway::rule4

@@ -10,6 +10,7 @@
 #include "base/numbers.h"
 
 namespace driftway {
+namespace codec_test {
 namespace {
 
 enum class Colour : std::uint8_t { kRed, kBlue, kLast = kBlue };
@@ -116,4 +117,5 @@ TEST(Address, ReadsBothFamiliesAndNamesMistakes) {
 }
 
 }  // namespace
+}  // namespace codec_test
 }  // namespace driftway

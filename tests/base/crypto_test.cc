@@ -7,6 +7,7 @@
 #include "lab/wire/odd_key.h"
 
 namespace driftway {
+namespace crypto_test {
 namespace {
 
 TEST(Signature, HoldsOnlyForItsNetworkPurposeAndEpoch) {
@@ -66,4 +67,5 @@ TEST(Random, RepeatsBySeedAndLabelAndShufflesEvenly) {
 }
 
 }  // namespace
+}  // namespace crypto_test
 }  // namespace driftway

@@ -8,6 +8,7 @@
 #include <numeric>
 
 namespace driftway::test {
+namespace parallel_test {
 namespace {
 
 TEST(Parallel, MapsEveryIndexOnceOnAnyNumberOfThreads) {
@@ -56,4 +57,5 @@ TEST(ParallelDeathTest, DoesTheWorkAloneUnderALimitOnTasks) {
 }
 
 }  // namespace
+}  // namespace parallel_test
 }  // namespace driftway::test

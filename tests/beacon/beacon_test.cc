@@ -9,6 +9,7 @@
 #include "tests/beacon/committee.h"
 
 namespace driftway {
+namespace beacon_test {
 namespace {
 
 std::vector<std::vector<std::uint32_t>> subsets(std::uint32_t seats, std::uint32_t size) {
@@ -144,4 +145,5 @@ TEST(Beacon, MisuseThrows) {
 }
 
 }  // namespace
+}  // namespace beacon_test
 }  // namespace driftway

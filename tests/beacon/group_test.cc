@@ -5,6 +5,7 @@
 #include "tests/beacon/encodings.h"
 
 namespace driftway::ristretto {
+namespace group_test {
 namespace {
 
 bool decodes(const Encoding& bytes) try { return Element::decode(bytes).encode() == bytes; } catch (const Invalid&) {
@@ -86,4 +87,5 @@ TEST(Polynomial, SecretWeightsGiveTheValueAtZero) {
 }
 
 }  // namespace
+}  // namespace group_test
 }  // namespace driftway::ristretto

@@ -8,6 +8,7 @@
 #include "tests/beacon/encodings.h"
 
 namespace driftway {
+namespace tampering_test {
 namespace {
 
 using ristretto::Element;
@@ -228,4 +229,5 @@ TEST(Possession, RefusesTheIdentityAndBadEncodingsEvenUnderAProof) {
 }
 
 }  // namespace
+}  // namespace tampering_test
 }  // namespace driftway

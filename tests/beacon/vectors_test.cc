@@ -6,6 +6,7 @@
 #include "tests/beacon/committee.h"
 
 namespace driftway {
+namespace vectors_test {
 namespace {
 
 using Word = std::array<std::uint8_t, 32>;  // A scalar or a point.
@@ -168,4 +169,5 @@ TEST(Vectors, TheBeaconsOfTwoDealers) {
 }
 
 }  // namespace
+}  // namespace vectors_test
 }  // namespace driftway

@@ -3,6 +3,7 @@
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {
+namespace client_test {
 namespace {
 
 using client::Client;
@@ -237,4 +238,5 @@ TEST(ClientRequests, ForBundlesAreTheSameHoweverManyTermsAgoItLastCame) {
 }
 
 }  // namespace
+}  // namespace client_test
 }  // namespace driftway::testing

@@ -11,6 +11,7 @@
 #include "geo/sphere.h"
 
 namespace driftway::client {
+namespace filter_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -263,4 +264,5 @@ TEST(Groups, AreBuiltInOrTheUsersOwn) {
 }
 
 }  // namespace
+}  // namespace filter_test
 }  // namespace driftway::client

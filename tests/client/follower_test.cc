@@ -9,6 +9,7 @@
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {
+namespace follower_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -264,4 +265,5 @@ TEST_F(FollowerTest, CountsTheTimeThatTheCallersOwnDownloadsTake) {
 }
 
 }  // namespace
+}  // namespace follower_test
 }  // namespace driftway::testing

@@ -6,6 +6,7 @@
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {
+namespace forgery_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -98,4 +99,5 @@ TEST_F(Forgery, OfAPastVerdictIsRefused) {
 }
 
 }  // namespace
+}  // namespace forgery_test
 }  // namespace driftway::testing

@@ -5,6 +5,7 @@
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {
+namespace refresh_file_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -164,4 +165,5 @@ TEST_F(RefreshFileTest, RefusesARollbackAndAnythingOutOfItsTime) {
 }
 
 }  // namespace
+}  // namespace refresh_file_test
 }  // namespace driftway::testing

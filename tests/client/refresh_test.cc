@@ -11,6 +11,7 @@
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {
+namespace refresh_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -787,4 +788,5 @@ TEST(Mirrors, CannotBeAtAnotherSystemServicesPort) {
 }
 
 }  // namespace
+}  // namespace refresh_test
 }  // namespace driftway::testing

@@ -6,6 +6,7 @@
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {
+namespace renewal_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -188,4 +189,5 @@ TEST_F(RenewalTest, OneDissentingNodeStopsIt) {
 }
 
 }  // namespace
+}  // namespace renewal_test
 }  // namespace driftway::testing

@@ -7,6 +7,7 @@
 #include "client/span_delta.h"
 
 namespace driftway::client {
+namespace table_delta_test {
 namespace {
 
 Bytes joined(const std::vector<Bytes>& sections) {
@@ -119,4 +120,5 @@ TEST(SpanDelta, RefusesLongIdsLargeValuesAndTooManyCountries) {
 }
 
 }  // namespace
+}  // namespace table_delta_test
 }  // namespace driftway::client

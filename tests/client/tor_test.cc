@@ -8,6 +8,7 @@
 #include "client/failure.h"
 
 namespace driftway::client {
+namespace tor_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -141,4 +142,5 @@ TEST_F(TorChoice, KeepsFourVanguardsForDaysWhileTheListChanges) {
 }
 
 }  // namespace
+}  // namespace tor_test
 }  // namespace driftway::client

@@ -4,6 +4,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace draft_test {
 namespace {
 
 using testing::ElementsAre;
@@ -150,4 +151,5 @@ TEST(Onionoo, RefusesEveryCutAndAPage) {
 }
 
 }  // namespace
+}  // namespace draft_test
 }  // namespace driftway::test

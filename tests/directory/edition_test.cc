@@ -5,6 +5,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::test {
+namespace edition_test {
 namespace {
 
 using testing::HasSubstr;
@@ -161,4 +162,5 @@ TEST(Patch, ThatIsCutOrForAnotherEditionOrUnpacksToAHugeOneIsRefused) {
 }
 
 }  // namespace
+}  // namespace edition_test
 }  // namespace driftway::test

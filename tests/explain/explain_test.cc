@@ -13,6 +13,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace explain_test {
 namespace {
 
 using ::testing::Contains;
@@ -715,4 +716,5 @@ TEST_F(ExplainTest, ThePageIsPublicOnlyWhereItIsOpened) {
 }
 
 }  // namespace
+}  // namespace explain_test
 }  // namespace driftway::test

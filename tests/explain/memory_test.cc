@@ -7,6 +7,7 @@
 #include "tests/rule2/network.h"
 
 namespace driftway::test {
+namespace memory_test {
 namespace {
 
 using ::testing::ContainsRegex;
@@ -148,4 +149,5 @@ TEST(MemoryWords, AProvenRelayIsToldOfItsJury) {
 }
 
 }  // namespace
+}  // namespace memory_test
 }  // namespace driftway::test

@@ -10,6 +10,7 @@
 #include "files/finding_csv.h"
 
 namespace driftway {
+namespace csv_test {
 namespace {
 
 using testing::ElementsAre;
@@ -182,4 +183,5 @@ TEST(FindingCells, ShowNoPlaceForACircleThatSaysNothing) {
 }
 
 }  // namespace
+}  // namespace csv_test
 }  // namespace driftway

@@ -8,6 +8,7 @@
 #include "files/utc_time.h"
 
 namespace driftway {
+namespace tor_consensus_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -102,4 +103,5 @@ TEST(TorConsensus, NamesAndSkipsAMalformedRouterWithAllItsLines) {
 }
 
 }  // namespace
+}  // namespace tor_consensus_test
 }  // namespace driftway

@@ -10,6 +10,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace whole_file_test {
 namespace {
 
 constexpr uid_t kNobody = 65534;
@@ -120,4 +121,5 @@ TEST(WholeFile, HeedsNothingThatAStrangerHasLeftInASharedFolder) {
 }
 
 }  // namespace
+}  // namespace whole_file_test
 }  // namespace driftway::test

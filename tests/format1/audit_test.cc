@@ -3,6 +3,7 @@
 #include "tests/format1/fixtures.h"
 
 namespace driftway::format1 {
+namespace audit_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -90,4 +91,5 @@ TEST(Format1Bounds, AListNamesNoRelayBeyondItsOwnLargestRoster) {
 }
 
 }  // namespace
+}  // namespace audit_test
 }  // namespace driftway::format1

@@ -6,6 +6,7 @@
 #include "tests/format1/fixtures.h"
 
 namespace driftway::format1 {
+namespace standing_test {
 namespace {
 
 TEST(Format1Standing, ARejectedWitnessKeepsItsRecord) {
@@ -28,4 +29,5 @@ TEST(Format1Study, TheStateKeepsItsEpochAndStanding) {
 }
 
 }  // namespace
+}  // namespace standing_test
 }  // namespace driftway::format1

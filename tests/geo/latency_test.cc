@@ -5,6 +5,7 @@
 #include "geo/places.h"
 
 namespace driftway {
+namespace latency_test {
 namespace {
 
 // Round trips take fibre's time and from 1 to 21 ms more, evenly spread.
@@ -119,4 +120,5 @@ TEST(LatencyFit, RefusesTooLittleData) {
 }
 
 }  // namespace
+}  // namespace latency_test
 }  // namespace driftway

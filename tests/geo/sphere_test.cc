@@ -8,6 +8,7 @@
 #include "base/random.h"
 
 namespace driftway {
+namespace sphere_test {
 namespace {
 
 Position at(int latitude_tenths, int longitude_tenths) {
@@ -96,4 +97,5 @@ TEST(IntegerMath, AgreesWithLibm) {
 }
 
 }  // namespace
+}  // namespace sphere_test
 }  // namespace driftway

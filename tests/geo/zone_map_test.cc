@@ -9,6 +9,7 @@
 #include "geo/places.h"
 
 namespace driftway {
+namespace zone_map_test {
 namespace {
 
 bool inside(std::string_view code, std::int16_t latitude_tenths, std::int16_t longitude_tenths) {
@@ -126,4 +127,5 @@ TEST(Places, IndexAgreesWithAFullSearch) {
 }
 
 }  // namespace
+}  // namespace zone_map_test
 }  // namespace driftway

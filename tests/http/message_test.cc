@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 namespace driftway::test {
+namespace message_test {
 namespace {
 
 TEST(HttpHeadersTest, HoldOneValueForEachNameAndNoLineBreak) {
@@ -17,4 +18,5 @@ TEST(HttpHeadersTest, HoldOneValueForEachNameAndNoLineBreak) {
 }
 
 }  // namespace
+}  // namespace message_test
 }  // namespace driftway::test

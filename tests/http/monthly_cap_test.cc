@@ -5,6 +5,7 @@
 #include <numeric>
 
 namespace driftway::test {
+namespace monthly_cap_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -104,4 +105,5 @@ TEST_F(MonthlyCapTest, SendsNothingThatItCannotRecord) {
 }
 
 }  // namespace
+}  // namespace monthly_cap_test
 }  // namespace driftway::test

@@ -6,6 +6,7 @@
 #include <thread>
 
 namespace driftway::test {
+namespace post_test {
 namespace {
 
 // A local proxy takes the whole body at once, and answers only when a slow line has carried it.
@@ -30,4 +31,5 @@ TEST(Post, WaitsForASlowLineToCarryTheBody) {
 }
 
 }  // namespace
+}  // namespace post_test
 }  // namespace driftway::test

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 namespace driftway::test {
+namespace request_reader_test {
 namespace {
 
 // The target and body of each request, and then the status of the refusal, if there is one.
@@ -65,4 +66,5 @@ TEST(RequestReaderTest, BoundsHeadersOfManyShortLines) {
 }
 
 }  // namespace
+}  // namespace request_reader_test
 }  // namespace driftway::test

@@ -10,6 +10,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace server_test {
 namespace {
 
 using testing::AllOf;
@@ -370,4 +371,5 @@ TEST(Download, GivesUpOnAServerThatDripsOrStalls) {
 }
 
 }  // namespace
+}  // namespace server_test
 }  // namespace driftway::test

@@ -11,6 +11,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::test {
+namespace shared_line_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -454,4 +455,5 @@ TEST(RecentUse, ForgivesASourceInTimeAndRemembersFewOfMany) {
 }
 
 }  // namespace
+}  // namespace shared_line_test
 }  // namespace driftway::test

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 namespace driftway {
+namespace url_test {
 namespace {
 
 TEST(Url, ShowsNothingOfItsUserPartHoweverThatIsWritten) {
@@ -18,4 +19,5 @@ TEST(Url, ShowsNothingOfItsUserPartHoweverThatIsWritten) {
 }
 
 }  // namespace
+}  // namespace url_test
 }  // namespace driftway

@@ -6,6 +6,7 @@
 #include "lab/arena/tables.h"
 
 namespace driftway::arena {
+namespace arena_test {
 namespace {
 
 const RuleChoice kGullible{.verloc_threshold = 0};  // It verifies whoever answers.
@@ -104,4 +105,5 @@ TEST(LongRun, FindsTheSitesThatAnAttackGotRefused) {
 }
 
 }  // namespace
+}  // namespace arena_test
 }  // namespace driftway::arena

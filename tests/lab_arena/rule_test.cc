@@ -7,6 +7,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::arena {
+namespace rule_test {
 namespace {
 
 constexpr std::uint64_t kLaterSeed = 3'100'000;  // Of the cases that are newer than version 2 of the rule.
@@ -157,4 +158,5 @@ TEST(Launch, ThatLosesAQuarterOfItsReportsJoinsNoLiarsToTheHonest) {
 }
 
 }  // namespace
+}  // namespace rule_test
 }  // namespace driftway::arena

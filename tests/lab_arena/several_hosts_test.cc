@@ -5,6 +5,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::arena {
+namespace several_hosts_test {
 namespace {
 
 TEST(Version5, KeepsOutLiarsWhoAnswerFromSeveralHosts) {
@@ -13,4 +14,5 @@ TEST(Version5, KeepsOutLiarsWhoAnswerFromSeveralHosts) {
 }
 
 }  // namespace
+}  // namespace several_hosts_test
 }  // namespace driftway::arena

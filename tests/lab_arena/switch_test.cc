@@ -9,6 +9,7 @@
 #include "log/report.h"
 
 namespace driftway::arena {
+namespace switch_test {
 namespace {
 
 struct Crossing {
@@ -85,4 +86,5 @@ TEST(CarriedStanding, HasNoSeatForAWitnessThatWasJustRefused) {
 }
 
 }  // namespace
+}  // namespace switch_test
 }  // namespace driftway::arena

@@ -6,6 +6,7 @@
 #include "node/node.h"
 
 namespace driftway::lab {
+namespace evasion_test {
 namespace {
 
 TEST(Evasion, GivesColludersEveryMeansAndTheHonestNone) {
@@ -32,4 +33,5 @@ TEST(Evasion, GivesColludersEveryMeansAndTheHonestNone) {
 }
 
 }  // namespace
+}  // namespace evasion_test
 }  // namespace driftway::lab

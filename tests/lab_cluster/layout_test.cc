@@ -9,6 +9,7 @@
 #include "log/state.h"
 
 namespace driftway::lab {
+namespace layout_test {
 namespace {
 
 Plan plan_of(std::uint32_t relays, std::size_t nodes, bool uneven) {
@@ -84,4 +85,5 @@ TEST(Layout, GivesLoneRelaysANodeEachWithOrWithoutASeat) {
 TEST(Layout, RefusesMoreNodesThanRelays) { EXPECT_THROW(Layout(plan_of(5, 6, false)), Error); }
 
 }  // namespace
+}  // namespace layout_test
 }  // namespace driftway::lab

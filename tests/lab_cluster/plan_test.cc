@@ -6,6 +6,7 @@
 #include "lab/cluster/json_file.h"
 
 namespace driftway::lab {
+namespace plan_test {
 namespace {
 
 using testing::ElementsAre;
@@ -83,4 +84,5 @@ TEST_F(PlanFiles, AnEditIsTakenAsItStandsOrNamed) {
 }
 
 }  // namespace
+}  // namespace plan_test
 }  // namespace driftway::lab

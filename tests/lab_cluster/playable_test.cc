@@ -6,6 +6,7 @@
 #include "lab/world/play.h"
 
 namespace driftway::lab {
+namespace playable_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -96,4 +97,5 @@ TEST(Playable, EveryChoiceIsPlayedOrRefused) {
 }
 
 }  // namespace
+}  // namespace playable_test
 }  // namespace driftway::lab

@@ -6,6 +6,7 @@
 #include <thread>
 
 namespace driftway::lab {
+namespace process_test {
 namespace {
 
 constexpr Seconds kPatience{30};
@@ -33,4 +34,5 @@ TEST(Process, DoesNotOutliveWhatStartedIt) {
 }
 
 }  // namespace
+}  // namespace process_test
 }  // namespace driftway::lab

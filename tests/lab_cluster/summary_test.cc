@@ -5,6 +5,7 @@
 #include "lab/cluster/summary_output.h"
 
 namespace driftway::lab {
+namespace summary_test {
 namespace {
 
 using testing::ElementsAre;
@@ -100,4 +101,5 @@ TEST(Histogram, KeepsTwoDigitsThroughAMerge) {
 }
 
 }  // namespace
+}  // namespace summary_test
 }  // namespace driftway::lab

@@ -2,6 +2,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace addresses_test {
 namespace {
 
 void stop_all_over_a_close(Scene& scene) {
@@ -198,4 +199,5 @@ TEST(Addresses, ARestartedNodeWithOneLinkLearnsThatItIsLevel) {
 }
 
 }  // namespace
+}  // namespace addresses_test
 }  // namespace driftway::sim

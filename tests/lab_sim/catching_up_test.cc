@@ -3,6 +3,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::sim {
+namespace catching_up_test {
 namespace {
 
 Shape few_seats() { return {.honest_nodes = 30, .honest_relays = 30, .term_epochs = 100}; }
@@ -442,4 +443,5 @@ TEST(CatchingUp, ANodeThatOpenedTheEpochLateDoesNotVouchForItselfByItsClock) {
 }
 
 }  // namespace
+}  // namespace catching_up_test
 }  // namespace driftway::sim

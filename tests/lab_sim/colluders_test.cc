@@ -3,6 +3,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace colluders_test {
 namespace {
 
 class InFSeats : public testing::TestWithParam<Trick> {};
@@ -204,4 +205,5 @@ TEST(Colluders, WhoKeepAnEpochUndecidedPileUpNoBlocks) {
 }
 
 }  // namespace
+}  // namespace colluders_test
 }  // namespace driftway::sim

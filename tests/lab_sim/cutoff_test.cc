@@ -1,6 +1,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace cutoff_test {
 namespace {
 
 constexpr std::chrono::days kYear{365};
@@ -516,4 +517,5 @@ TEST(Cutoff, ANodeThatSkipsStillSaysWhatBecameOfItsLastReport) {
 }
 
 }  // namespace
+}  // namespace cutoff_test
 }  // namespace driftway::sim

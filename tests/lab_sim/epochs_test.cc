@@ -2,6 +2,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace epochs_test {
 namespace {
 
 void upgrade(Machine& machine) {
@@ -223,4 +224,5 @@ TEST(Epochs, ANodeSaysWhyTheLastOneWasIncomplete) {
 }
 
 }  // namespace
+}  // namespace epochs_test
 }  // namespace driftway::sim

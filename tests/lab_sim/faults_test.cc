@@ -1,6 +1,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace faults_test {
 namespace {
 
 TEST(Disks, SavedSurvivesAPowerLossEverywhereAtTheFirstSaved) {
@@ -181,4 +182,5 @@ TEST(Clocks, ANodeThatStartsWhileTheOthersReleaseTheirReportsStillReports) {
 }
 
 }  // namespace
+}  // namespace faults_test
 }  // namespace driftway::sim

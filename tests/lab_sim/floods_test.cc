@@ -2,6 +2,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace floods_test {
 namespace {
 
 void add_joiners(Scene& scene, Machine& node, int count) {
@@ -123,4 +124,5 @@ TEST(Floods, ALeaderFetchesTheDueJoinsThatItsPoolLacks) {
 }
 
 }  // namespace
+}  // namespace floods_test
 }  // namespace driftway::sim

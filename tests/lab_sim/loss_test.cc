@@ -2,6 +2,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace loss_test {
 namespace {
 
 // Each node has 5% of the relays, and 15% collude.
@@ -69,4 +70,5 @@ TEST(TwoFifthsLost, PauseTheLogUntilTwoMinutesAfterTheirReturnAtMost) {
 }
 
 }  // namespace
+}  // namespace loss_test
 }  // namespace driftway::sim

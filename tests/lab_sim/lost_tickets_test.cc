@@ -4,6 +4,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::sim {
+namespace lost_tickets_test {
 namespace {
 
 void empty_disk(Scene& scene, Host host) { scene.faults.lose_disk(scene.node(host), Loss::kEmptied, {}); }
@@ -327,4 +328,5 @@ TEST(LostTickets, OfThreeSeatsOfSevenStopNothing) {
 }
 
 }  // namespace
+}  // namespace lost_tickets_test
 }  // namespace driftway::sim

@@ -3,6 +3,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::sim {
+namespace membership_test {
 namespace {
 
 void unlist(Scene& scene, const std::string& id, Host nodes) {
@@ -355,4 +356,5 @@ TEST(Joins, ThatTheDirectoriesListLateAreAllTakenInThatEpoch) {
 }
 
 }  // namespace
+}  // namespace membership_test
 }  // namespace driftway::sim

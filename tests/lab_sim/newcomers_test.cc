@@ -3,6 +3,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::sim {
+namespace newcomers_test {
 namespace {
 
 class SilentNewcomers : public testing::Test {
@@ -64,4 +65,5 @@ TEST(DeadRelays, ThatStayListedGetNoSeats) {
 }
 
 }  // namespace
+}  // namespace newcomers_test
 }  // namespace driftway::sim

@@ -2,6 +2,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace recipes_test {
 namespace {
 
 std::vector<HostedRelay>& relays_of(Machine& machine) { return machine.installation.settings.relays; }
@@ -370,4 +371,5 @@ TEST(ChangeAKey, TheOldOneBecomesRemovableThoughTheNodeAlwaysHasASeat) {
 }
 
 }  // namespace
+}  // namespace recipes_test
 }  // namespace driftway::sim

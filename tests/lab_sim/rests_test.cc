@@ -3,6 +3,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace rests_test {
 namespace {
 
 bool is_level_with(const Scene& scene, const Machine& node) {
@@ -94,4 +95,5 @@ TEST(Rests, OfAllItsNeighboursSendAReturningNodeToOthers) {
 }
 
 }  // namespace
+}  // namespace rests_test
 }  // namespace driftway::sim

@@ -3,6 +3,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace retention_test {
 namespace {
 
 // Each relay has a node, and one more node has no relay, and so no share.
@@ -268,4 +269,5 @@ TEST(Retention, OldEpochsOutliveEveryNodeThatSealedThem) {
 }
 
 }  // namespace
+}  // namespace retention_test
 }  // namespace driftway::sim

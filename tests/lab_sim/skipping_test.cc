@@ -2,6 +2,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace skipping_test {
 namespace {
 
 bool is_current(Scene& scene, const Machine& machine) {
@@ -126,4 +127,5 @@ TEST(Skipping, ANewcomerThatCanReachNoneOfItsDrawsTriesOtherRelays) {
 }
 
 }  // namespace
+}  // namespace skipping_test
 }  // namespace driftway::sim

@@ -1,6 +1,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace slow_disks_test {
 namespace {
 
 constexpr Time kSync{500};
@@ -71,4 +72,5 @@ TEST(SlowDisks, MembersWhoseDisksHangSendNoVote) {
 }
 
 }  // namespace
+}  // namespace slow_disks_test
 }  // namespace driftway::sim

@@ -2,6 +2,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace speculation_test {
 namespace {
 
 Shape with_a_follower() {
@@ -104,4 +105,5 @@ TEST(Journal, HoldsAVotedBlockWithoutASecondCopyOfItsReportsAndDealings) {
 }
 
 }  // namespace
+}  // namespace speculation_test
 }  // namespace driftway::sim

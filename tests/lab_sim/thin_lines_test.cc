@@ -4,6 +4,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::sim {
+namespace thin_lines_test {
 namespace {
 
 constexpr std::size_t kBytesPerMsInAMbit = 125;
@@ -163,4 +164,5 @@ TEST(ThinLines, LoseLittleMoreToWithheldDealingsThanToSilence) {
 }
 
 }  // namespace
+}  // namespace thin_lines_test
 }  // namespace driftway::sim

@@ -2,6 +2,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace tickets_test {
 namespace {
 
 using testing::HasSubstr;
@@ -633,4 +634,5 @@ TEST(Tickets, KeepAFolderFromSpeakingForAKeyThatAnotherStoreHasTaken) {
 }
 
 }  // namespace
+}  // namespace tickets_test
 }  // namespace driftway::sim

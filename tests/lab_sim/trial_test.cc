@@ -5,6 +5,7 @@
 #include "lab/sim/fairness.h"
 
 namespace driftway::sim {
+namespace trial_test {
 namespace {
 
 class Seed : public testing::TestWithParam<int> {};
@@ -35,4 +36,5 @@ TEST(Fairness, GrindingAndWithholdingGainNothingOverRandomBeacons) {
 }
 
 }  // namespace
+}  // namespace trial_test
 }  // namespace driftway::sim

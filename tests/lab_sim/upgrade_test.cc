@@ -3,6 +3,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::sim {
+namespace upgrade_test {
 namespace {
 
 constexpr RuleVersion kOld = kOldestRules;
@@ -222,4 +223,5 @@ INSTANTIATE_TEST_SUITE_P(EpochsIntoTheNotice, NewRulesWithFewReports, testing::V
                          testing::PrintToStringParamName());
 
 }  // namespace
+}  // namespace upgrade_test
 }  // namespace driftway::sim

@@ -4,6 +4,7 @@
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
+namespace wait_test {
 namespace {
 
 WallTime sealed_at(const Machine& node, Epoch epoch) {
@@ -138,4 +139,5 @@ TEST(Views, DoNotRunOutWithinACentury) {
 }
 
 }  // namespace
+}  // namespace wait_test
 }  // namespace driftway::sim

@@ -9,6 +9,7 @@
 #include "geo/zone_map.h"
 
 namespace driftway::wide {
+namespace game_test {
 namespace {
 
 constexpr std::uint32_t kRelays = 400;
@@ -82,4 +83,5 @@ TEST(WideGame, FollowsFromItsSeed) {
 TEST(WideGame, RefusesAnUnknownPlot) { EXPECT_THROW(Game({.plot = "nonsense"}), Error); }
 
 }  // namespace
+}  // namespace game_test
 }  // namespace driftway::wide

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 namespace driftway::wide {
+namespace table_test {
 namespace {
 
 // It times nobody, and verifies either the colluders or the rest. Of 4,000 relays, those are the first 600 or fewer.
@@ -39,4 +40,5 @@ TEST(WideTable, ScoresTheHonestAndTheFalseApart) {
 }
 
 }  // namespace
+}  // namespace table_test
 }  // namespace driftway::wide

@@ -6,6 +6,7 @@
 #include "tests/lab_wire/machine.h"
 
 namespace driftway {
+namespace evasion_test {
 namespace {
 
 // What the system does to the asker's packets.
@@ -98,4 +99,5 @@ TEST_F(SecondAddress, ThatIsSilentGetsNoAnswer) {
 }
 
 }  // namespace
+}  // namespace evasion_test
 }  // namespace driftway

@@ -3,6 +3,7 @@
 #include "lab/wire/stream_queue.h"
 
 namespace driftway {
+namespace line_test {
 namespace {
 
 constexpr FineTime kNow{Seconds{100}};
@@ -55,4 +56,5 @@ TEST(StreamQueue, LinksShareTheRateAndABigMessageDoesNotHoldUpAnotherLink) {
 }
 
 }  // namespace
+}  // namespace line_test
 }  // namespace driftway

@@ -13,6 +13,7 @@
 #include "tests/lab_wire/machine.h"
 
 namespace driftway {
+namespace probe_service_test {
 namespace {
 
 TEST(ProbeService, TimesPartnersOnAnotherNodeOnItsOwnAndOverIpv6) {
@@ -156,4 +157,5 @@ TEST(Trial, AFloodIsCountedAndGetsNoAnswer) {
 }
 
 }  // namespace
+}  // namespace probe_service_test
 }  // namespace driftway

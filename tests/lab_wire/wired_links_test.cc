@@ -7,6 +7,7 @@
 #include "tests/net/loopback.h"
 
 namespace driftway {
+namespace wired_links_test {
 namespace {
 
 constexpr Milliseconds kLinkRoundTrip{200};
@@ -79,4 +80,5 @@ TEST(WiredLinks, CloseALinkWhoseBacklogTheRealOneWouldRefuse) {
 }
 
 }  // namespace
+}  // namespace wired_links_test
 }  // namespace driftway

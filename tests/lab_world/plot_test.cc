@@ -8,6 +8,7 @@
 #include "lab/world/play.h"
 
 namespace driftway {
+namespace plot_test {
 namespace {
 
 constexpr std::uint32_t kRelays = 1000;
@@ -359,4 +360,5 @@ TEST(Accuracy, CountsHonestAndFalseClaimsApart) {
 }
 
 }  // namespace
+}  // namespace plot_test
 }  // namespace driftway

@@ -11,6 +11,7 @@
 #include "lab/world/play.h"
 
 namespace driftway {
+namespace world_test {
 namespace {
 
 std::vector<Placement> volunteers_of(const World& world, std::size_t count) {
@@ -132,4 +133,5 @@ TEST(World, TakesItsRoutesFromADenseMeshAndFillsItsGaps) {
 }
 
 }  // namespace
+}  // namespace world_test
 }  // namespace driftway

@@ -6,6 +6,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace aggregate_seal_test {
 namespace {
 
 struct AggregateSealTest : ::testing::Test {
@@ -58,4 +59,5 @@ TEST_F(AggregateSealTest, APartOfSmallOrderAddedToACommitmentIsAnotherSignature)
 }
 
 }  // namespace
+}  // namespace aggregate_seal_test
 }  // namespace driftway::testing

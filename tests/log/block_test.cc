@@ -5,6 +5,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace block_test {
 namespace {
 
 using std::chrono::hours;
@@ -212,4 +213,5 @@ TEST_F(BlockTest, ASuccessionNeedsTheOldKeysSignatureOnTheNewEntryInThisEpoch) {
 }
 
 }  // namespace
+}  // namespace block_test
 }  // namespace driftway::testing

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 namespace driftway {
+namespace consensus_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -109,4 +110,5 @@ TEST(Consensus, ALeaderPassesOverANotarizedBlockThatWasGivenUp) {
 }
 
 }  // namespace
+}  // namespace consensus_test
 }  // namespace driftway

@@ -6,6 +6,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace forms_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -171,4 +172,5 @@ TEST(DueChanges, EachVersionTakesOnlyListsWithItsOwnTags) {
 }
 
 }  // namespace
+}  // namespace forms_test
 }  // namespace driftway::testing

@@ -5,6 +5,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace outcome_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -242,4 +243,5 @@ TEST(Outcome, OneMachinesShortageIsNoVerdict) {
 }
 
 }  // namespace
+}  // namespace outcome_test
 }  // namespace driftway::testing

@@ -5,6 +5,7 @@
 #include "frozen/rule4/charges.h"
 
 namespace driftway {
+namespace rule_failure_test {
 namespace {
 
 TEST(RuleFailure, AStraysCohortOrSideAsAnIndexFailsTheEpochAndNotTheNode) {
@@ -16,4 +17,5 @@ TEST(RuleFailure, AStraysCohortOrSideAsAnIndexFailsTheEpochAndNotTheNode) {
 }
 
 }  // namespace
+}  // namespace rule_failure_test
 }  // namespace driftway

@@ -6,6 +6,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace sealed_bytes_test {
 namespace {
 
 RuleBook with_made_up_findings() {
@@ -91,4 +92,5 @@ statement c1d4eeb2cbe395f2d7ab198e2ed9edb314704118f5e5f9704fe0c2557c9f0bea
 }
 
 }  // namespace
+}  // namespace sealed_bytes_test
 }  // namespace driftway::testing

@@ -7,6 +7,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway {
+namespace table_test {
 namespace {
 
 using rule2::kEpochsBetweenFreshStarts;
@@ -157,4 +158,5 @@ TEST(Table, ForgetsWhatItStatedOfAnotherClaim) {
 }
 
 }  // namespace
+}  // namespace table_test
 }  // namespace driftway

@@ -6,6 +6,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace tickets_test {
 namespace {
 
 // Eight relays and four seats. Every second epoch ends a term.
@@ -157,4 +158,5 @@ TEST_F(TicketsTest, AreInAStatesBytesForEachSlot) {
 }
 
 }  // namespace
+}  // namespace tickets_test
 }  // namespace driftway::testing

@@ -4,6 +4,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace unlisted_test {
 namespace {
 
 void close_without(Chain& chain, const std::function<bool(std::uint32_t)>& is_unlisted) {
@@ -96,4 +97,5 @@ TEST(Unlisted, DirectoriesThatAreCutShortForTwoClosesCostWhatABanMust) {
 }
 
 }  // namespace
+}  // namespace unlisted_test
 }  // namespace driftway::testing

@@ -5,6 +5,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::testing {
+namespace upgrade_test {
 namespace {
 
 constexpr RuleVersion kFirst{1};
@@ -207,4 +208,5 @@ TEST(SmallCommittee, GivesAnOperatorNoSeatsForTheIdsThatItHasReplaced) {
 }
 
 }  // namespace
+}  // namespace upgrade_test
 }  // namespace driftway::testing

@@ -3,6 +3,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace verdict_test {
 namespace {
 
 // Those of the first relay, if it and `dual_stack - 1` others of 20 have IPv6.
@@ -24,4 +25,5 @@ TEST(Verdict, OffersOnlyAddressesThatWitnessesTimed) {
 }
 
 }  // namespace
+}  // namespace verdict_test
 }  // namespace driftway::testing

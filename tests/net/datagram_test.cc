@@ -7,6 +7,7 @@
 #include "tests/net/loopback.h"
 
 namespace driftway {
+namespace datagram_test {
 namespace {
 
 TEST(Datagrams, ReachTheirOwnSocketInBothFamilies) {
@@ -117,4 +118,5 @@ TEST_F(Stamps, NothingArrivesInTheFuture) {
 }
 
 }  // namespace
+}  // namespace datagram_test
 }  // namespace driftway

@@ -13,6 +13,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace links_test {
 namespace {
 
 struct Seen {
@@ -302,4 +303,5 @@ TEST(Links, ABroadcastCountsOnceAgainstAllQueues) {
 }
 
 }  // namespace
+}  // namespace links_test
 }  // namespace driftway::test

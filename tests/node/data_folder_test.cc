@@ -3,6 +3,7 @@
 #include "tests/config/small_network.h"
 
 namespace driftway::test {
+namespace data_folder_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -165,4 +166,5 @@ TEST(DataFolder, RecoversFromDamageToTheHeader) {
 }
 
 }  // namespace
+}  // namespace data_folder_test
 }  // namespace driftway::test

@@ -4,6 +4,7 @@
 #include "tests/config/small_network.h"
 
 namespace driftway::test {
+namespace driver_test {
 namespace {
 
 using testing::ElementsAre;
@@ -314,4 +315,5 @@ TEST_F(DriverTest, RefusesTwoRelaysWithOneKey) {
 }
 
 }  // namespace
+}  // namespace driver_test
 }  // namespace driftway::test

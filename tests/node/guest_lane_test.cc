@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 namespace driftway {
+namespace guest_lane_test {
 namespace {
 
 TEST(GuestLane, AMemberDoesNotWaitBehindStrangersAndEachLinkKeepsItsOrder) {
@@ -23,4 +24,5 @@ TEST(GuestLane, AMemberDoesNotWaitBehindStrangersAndEachLinkKeepsItsOrder) {
 }
 
 }  // namespace
+}  // namespace guest_lane_test
 }  // namespace driftway

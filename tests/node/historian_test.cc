@@ -6,6 +6,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace historian_test {
 namespace {
 
 class HistorianTest : public ::testing::Test {
@@ -52,4 +53,5 @@ TEST_F(HistorianTest, AFailureThatLastsIsAProblemUntilItEnds) {
 }
 
 }  // namespace
+}  // namespace historian_test
 }  // namespace driftway::test

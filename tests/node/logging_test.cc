@@ -8,6 +8,7 @@
 #include <thread>
 
 namespace driftway::test {
+namespace logging_test {
 namespace {
 
 void fail_on_another_thread() {
@@ -43,4 +44,5 @@ TEST(LoggingDeathTest, CountsTheLinesThatItDrops) {
 }
 
 }  // namespace
+}  // namespace logging_test
 }  // namespace driftway::test

@@ -10,6 +10,7 @@
 #include "tests/config/small_network.h"
 
 namespace driftway::test {
+namespace node_test {
 namespace {
 
 Json post_report(const Endpoint& server, const Bytes& report) {
@@ -81,4 +82,5 @@ TEST(RealNode, SealsEpochsThatAStrangerCanCheckAndProvesTheFateOfReports) {
 }
 
 }  // namespace
+}  // namespace node_test
 }  // namespace driftway::test

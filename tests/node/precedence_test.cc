@@ -8,6 +8,7 @@
 #include "base/numbers.h"
 
 namespace driftway {
+namespace precedence_test {
 namespace {
 
 constexpr Milliseconds kCheck{10};
@@ -43,4 +44,5 @@ TEST(Precedence, IsRealTimeWhereThatIsAllowed) {
 }
 
 }  // namespace
+}  // namespace precedence_test
 }  // namespace driftway

@@ -3,6 +3,7 @@
 #include "preview/preview_words.h"
 
 namespace driftway {
+namespace hidden_test {
 namespace {
 
 TEST(Preview, TellsAVerifiedRelayThatCompatriotsHideIt) {
@@ -17,4 +18,5 @@ TEST(Preview, TellsAVerifiedRelayThatCompatriotsHideIt) {
 }
 
 }  // namespace
+}  // namespace hidden_test
 }  // namespace driftway

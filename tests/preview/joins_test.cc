@@ -5,6 +5,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::arena {
+namespace joins_test {
 namespace {
 
 JoinCounts joins_in(const std::string& world, Joiners joiners, std::uint64_t seeds, Asking asking = {}) {
@@ -63,4 +64,5 @@ TEST(Joins, ThatAreRefusedAreForeseen) {
 }
 
 }  // namespace
+}  // namespace joins_test
 }  // namespace driftway::arena

@@ -6,6 +6,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::test {
+namespace route_test {
 namespace {
 
 using enum HttpStatus;
@@ -122,4 +123,5 @@ TEST(Preview, OffersARelayOnlyIfNoCompatriotIsStronger) {
 }
 
 }  // namespace
+}  // namespace route_test
 }  // namespace driftway::test

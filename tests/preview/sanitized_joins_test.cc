@@ -3,6 +3,7 @@
 #include "lab/arena/joins.h"
 
 namespace driftway::arena {
+namespace sanitized_joins_test {
 namespace {
 
 // The counts in wild worlds are too long for the sanitizers. This one runs the same code under them.
@@ -13,4 +14,5 @@ TEST(Joins, AreMostlyForeseenInOneWildWorld) {
 }
 
 }  // namespace
+}  // namespace sanitized_joins_test
 }  // namespace driftway::arena

@@ -7,6 +7,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway {
+namespace asker_test {
 namespace {
 
 TEST(Asker, TakesTwelveFreshSamplesAcrossTheWindow) {
@@ -299,4 +300,5 @@ TEST(ShortWindow, LeavesALargeNodesLineFreeForSomeOfEachPairsTurns) {
 }
 
 }  // namespace
+}  // namespace asker_test
 }  // namespace driftway

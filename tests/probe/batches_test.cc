@@ -7,6 +7,7 @@
 #include "tests/probe/exchange.h"
 
 namespace driftway {
+namespace batches_test {
 namespace {
 
 Endpoint at_machine(std::uint32_t machine) { return {Ipv4{{10, 0, 0, static_cast<std::uint8_t>(machine)}}, 1}; }
@@ -106,4 +107,5 @@ TEST(Batches, DoNotLetASilentPartnerCostAnotherItsTurns) {
 }
 
 }  // namespace
+}  // namespace batches_test
 }  // namespace driftway

@@ -6,6 +6,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway {
+namespace not_asked_test {
 namespace {
 
 ProbePlan plan_of(const std::vector<std::uint32_t>& hosted, const std::vector<std::uint32_t>& partners) {
@@ -277,4 +278,5 @@ RC_GTEST_PROP(NotAsked, IsOnlyForPartnersThatGotTooFewTurns, (std::uint32_t seed
 }
 
 }  // namespace
+}  // namespace not_asked_test
 }  // namespace driftway

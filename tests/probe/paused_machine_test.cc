@@ -3,6 +3,7 @@
 #include "tests/probe/exchange.h"
 
 namespace driftway {
+namespace paused_machine_test {
 namespace {
 
 // A liar's round trips are the long ones, so to lose just those is to lose the evidence against it. In the lab, the
@@ -29,4 +30,5 @@ TEST(ShortenedWindow, EndsInTimeAndKeepsItsSamples) {
 }
 
 }  // namespace
+}  // namespace paused_machine_test
 }  // namespace driftway

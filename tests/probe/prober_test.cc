@@ -5,6 +5,7 @@
 #include "tests/probe/exchange.h"
 
 namespace driftway {
+namespace prober_test {
 namespace {
 
 using enum ProbeEvent;
@@ -186,4 +187,5 @@ TEST(Pairs, RememberOnlySoMany) {
 }
 
 }  // namespace
+}  // namespace prober_test
 }  // namespace driftway

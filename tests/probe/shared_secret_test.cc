@@ -6,6 +6,7 @@
 #include "tests/probe/plans.h"
 
 namespace driftway {
+namespace shared_secret_test {
 namespace {
 
 TEST(SharedSecret, IsTheSameAtBothEndsOnly) {
@@ -41,4 +42,5 @@ TEST(SharedSecret, IsWhatLibsodiumAloneComputes) {
 }
 
 }  // namespace
+}  // namespace shared_secret_test
 }  // namespace driftway

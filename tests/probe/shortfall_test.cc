@@ -3,6 +3,7 @@
 #include "tests/probe/exchange.h"
 
 namespace driftway {
+namespace shortfall_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -47,4 +48,5 @@ TEST(Shortfall, TellsOfManyLostAnswersButNotOfAFewSilentPartners) {
 }
 
 }  // namespace
+}  // namespace shortfall_test
 }  // namespace driftway

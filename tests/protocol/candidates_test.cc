@@ -5,6 +5,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace candidates_test {
 namespace {
 
 // As if each of so many views had had another leader's block.
@@ -40,4 +41,5 @@ TEST(Candidates, DoNotPileUpWhileAnEpochStaysUndecided) {
 }
 
 }  // namespace
+}  // namespace candidates_test
 }  // namespace driftway::testing

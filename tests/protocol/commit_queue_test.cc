@@ -7,15 +7,16 @@
 #include "protocol/common/outbox.h"
 
 namespace driftway::test {
+namespace commit_queue_test {
 namespace {
 
-using testing::ElementsAre;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
 constexpr Key kFirst{Table::kJournal, {1}};
 constexpr Key kSecond{Table::kJournal, {1}, 1};
 
-class CommitQueueTest : public testing::Test {
+class CommitQueueTest : public ::testing::Test {
  protected:
   // Each step sends on the link that has its number.
   void step(Urgency urgency, std::vector<Write> writes = {}, std::size_t sent_bytes = 0) {
@@ -99,4 +100,5 @@ TEST(Outbox, HoldingsWaitForTheDiskAndProgressDoesNot) {
 }
 
 }  // namespace
+}  // namespace commit_queue_test
 }  // namespace driftway::test

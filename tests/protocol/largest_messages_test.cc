@@ -4,6 +4,7 @@
 #include "protocol/peers/short_lists.h"
 
 namespace driftway {
+namespace largest_messages_test {
 namespace {
 
 Bitmap every_other_of(std::size_t slots) {
@@ -56,4 +57,5 @@ TEST(ShortOutline, HoldsOnlyTheDifferenceFromTheLeadersList) {
 }
 
 }  // namespace
+}  // namespace largest_messages_test
 }  // namespace driftway

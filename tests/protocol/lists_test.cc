@@ -6,6 +6,7 @@
 #include "tests/roster/founders.h"
 
 namespace driftway::testing {
+namespace lists_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -71,4 +72,5 @@ TEST_F(ListsTest, APeerThatPassesOneOnIsAskedOnlyForWhatItAnnounces) {
 }
 
 }  // namespace
+}  // namespace lists_test
 }  // namespace driftway::testing

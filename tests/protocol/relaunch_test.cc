@@ -6,6 +6,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace relaunch_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -336,4 +337,5 @@ TEST_F(RelaunchTest, ThoseThatWereVerifiedStillAreAndSomebodyMustBeAWitness) {
 }
 
 }  // namespace
+}  // namespace relaunch_test
 }  // namespace driftway::testing

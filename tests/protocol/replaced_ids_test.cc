@@ -7,6 +7,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace replaced_ids_test {
 namespace {
 
 constexpr std::uint32_t kHonestIds = 85;
@@ -77,4 +78,5 @@ TEST(ReplacedIds, AreNotTheHonestWhomABadDirectoryDrops) {
 }
 
 }  // namespace
+}  // namespace replaced_ids_test
 }  // namespace driftway::testing

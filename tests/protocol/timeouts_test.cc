@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 namespace driftway {
+namespace timeouts_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -25,4 +26,5 @@ TEST(Timeouts, OfAnHourlyNetworkAreTheseAtMost) {
 }
 
 }  // namespace
+}  // namespace timeouts_test
 }  // namespace driftway

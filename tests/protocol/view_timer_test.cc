@@ -5,6 +5,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace view_timer_test {
 namespace {
 
 struct Disk final : Archive {
@@ -91,4 +92,5 @@ TEST_F(ViewTimerTest, AMemberWithALongWaitGivesUpOnceMoreThanFSeatsHave) {
 }
 
 }  // namespace
+}  // namespace view_timer_test
 }  // namespace driftway::testing

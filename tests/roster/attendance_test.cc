@@ -5,6 +5,7 @@
 #include "tests/roster/months.h"
 
 namespace driftway::testing {
+namespace attendance_test {
 namespace {
 
 using namespace stories;
@@ -70,4 +71,5 @@ TEST(Regulars, NorIfColludersKeepChangingTheirIdsMeanwhile) {
 TEST(Regulars, NorByAnOutageAmongACrowdOfNewcomers) { expect_no_capture(worst_of(growth_and_outage, 20, 1000), 24); }
 
 }  // namespace
+}  // namespace attendance_test
 }  // namespace driftway::testing

@@ -6,6 +6,7 @@
 #include "tests/roster/founders.h"
 
 namespace driftway::testing {
+namespace change_test {
 namespace {
 
 Description with_other_claim(Description relay, std::int16_t tenths = 1) {
@@ -238,4 +239,5 @@ TEST_F(Changes, NobodyCanEnrolAnothersSharingKeyOrSpeakForAStranger) {
 }
 
 }  // namespace
+}  // namespace change_test
 }  // namespace driftway::testing

@@ -6,6 +6,7 @@
 #include "tests/roster/founders.h"
 
 namespace driftway::testing {
+namespace enrolment_test {
 namespace {
 
 Enrolment at(std::string_view addresses) {
@@ -43,4 +44,5 @@ TEST(Enrolment, RefusesAKeyWithTorsionThoughItsProofIsRight) {
 }
 
 }  // namespace
+}  // namespace enrolment_test
 }  // namespace driftway::testing

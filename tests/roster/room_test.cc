@@ -4,6 +4,7 @@
 #include "log/rules.h"
 
 namespace driftway {
+namespace room_test {
 namespace {
 
 Entry unchecked_entry(std::size_t number) {
@@ -26,4 +27,5 @@ TEST(Room, JoinsFillTheRosterToItsVersionsLimitAndNoFurther) {
 }
 
 }  // namespace
+}  // namespace room_test
 }  // namespace driftway

@@ -6,6 +6,7 @@
 #include "tests/roster/founders.h"
 
 namespace driftway::testing {
+namespace roster_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -129,4 +130,5 @@ TEST(Genesis, NamesWhatIsWrong) {
 }
 
 }  // namespace
+}  // namespace roster_test
 }  // namespace driftway::testing

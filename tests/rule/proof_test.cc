@@ -4,6 +4,7 @@
 #include "tests/rule/toy.h"
 
 namespace driftway::rule5 {
+namespace proof_test {
 namespace {
 
 constexpr int kDay = 24;
@@ -353,4 +354,5 @@ TEST(Rejection, CatchesALiarWhoAddsNoDelay) {
 }
 
 }  // namespace
+}  // namespace proof_test
 }  // namespace driftway::rule5

@@ -8,6 +8,7 @@
 #include "tests/rule/toy.h"
 
 namespace driftway::rule5 {
+namespace rule_test {
 namespace {
 
 TEST(Rule5, RemembersNothingOfAnIncompleteEpoch) {
@@ -173,4 +174,5 @@ TEST(Inheritance, KeepsSeatsAndPairsAndTrustsNoMover) {
 }
 
 }  // namespace
+}  // namespace rule_test
 }  // namespace driftway::rule5

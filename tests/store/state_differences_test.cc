@@ -4,6 +4,7 @@
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
+namespace state_differences_test {
 namespace {
 
 constexpr std::uint32_t kLast = store::kEpochsInARun - 1;
@@ -93,4 +94,5 @@ TEST_P(StateDifferences, AreNotMadeOfEpochsThatTheLastReleaseReads) {
 }
 
 }  // namespace
+}  // namespace state_differences_test
 }  // namespace driftway::test

@@ -52,7 +52,7 @@ namespace driftway::test {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
 constexpr Key kFirst{Table::kSeal, {1}};
 constexpr Key kSecond{Table::kJournal, {UINT32_MAX}, UINT32_MAX};
@@ -79,7 +79,7 @@ fs::path stamp_in(const fs::path& folder) {
 // File times move in ticks of up to 10 ms.
 void let_time_pass() { std::this_thread::sleep_for(std::chrono::milliseconds(25)); }
 
-class StoreTest : public testing::Test {
+class StoreTest : public ::testing::Test {
  protected:
   StoreTest() { create_store(folder, std::array{Write{kFirst, noise(20'000)}}); }
   ~StoreTest() override {
@@ -177,7 +177,7 @@ TEST_F(StoreTest, SyncsANewStoreAndEachFolderThatLeadsToIt) {
     return true;
   };
   create_store(scratch / "deep/a/b", {});
-  EXPECT_THAT(synced, testing::IsSupersetOf({"deep", "a", "draft.sqlite"}));
+  EXPECT_THAT(synced, ::testing::IsSupersetOf({"deep", "a", "draft.sqlite"}));
   EXPECT_EQ(synced.back(), "b");
 }
 
@@ -190,7 +190,7 @@ TEST_F(StoreTest, ShowsACommitOnlyAfterItsSync) {
     return true;
   };
   put(*store, kFirst, Bytes{2});
-  EXPECT_THAT(seen_during_sync, testing::ElementsAre(Bytes{1}));
+  EXPECT_THAT(seen_during_sync, ::testing::ElementsAre(Bytes{1}));
   EXPECT_EQ(store->get(kFirst), Bytes{2});
   on_sync = nullptr;
 }
@@ -206,7 +206,7 @@ TEST_F(StoreTest, ACommitSyncsTheLogAndThenItsMarkAndLeavesTheCompactionForLater
   };
   store->compact();
   put(*store, kSecond, noise(6'000'000));
-  EXPECT_THAT(synced, testing::ElementsAre("log.sqlite-wal", "log.sqlite-synced"));
+  EXPECT_THAT(synced, ::testing::ElementsAre("log.sqlite-wal", "log.sqlite-synced"));
   store->compact();
   EXPECT_EQ(synced.back(), "log.sqlite");
   on_sync = nullptr;
@@ -307,8 +307,8 @@ TEST_F(StoreTest, AFailedCompactionEndsAllWritingAndLosesNothing) {
 }
 
 // As on Linux: the sync fails once, and what was written since the last good one is gone.
-class FailedSyncTest : public StoreTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(WhetherTheReaderStays, FailedSyncTest, testing::Bool());
+class FailedSyncTest : public StoreTest, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WhetherTheReaderStays, FailedSyncTest, ::testing::Bool());
 
 TEST_P(FailedSyncTest, LosesNothingThatACompactionCopiedBesideAReader) {
   auto store = open_store(folder);
@@ -465,7 +465,7 @@ TEST_F(StoreTest, ARestoreIsNoticedWithoutBirthTimes) {
 
 enum class Times : std::uint8_t { kAll, kNoBirths, kOnlyOfWrites };
 
-class RenumberedStore : public StoreTest, public testing::WithParamInterface<Times> {
+class RenumberedStore : public StoreTest, public ::testing::WithParamInterface<Times> {
  protected:
   RenumberedStore() {
     on_look = [this](struct statx& found) {
@@ -510,7 +510,7 @@ TEST_P(RenumberedStore, HidesNoCopyAndNoRestore) {
   EXPECT_THROW(open_store(folder), Copied);
 }
 
-INSTANTIATE_TEST_SUITE_P(, RenumberedStore, testing::Values(Times::kAll, Times::kNoBirths, Times::kOnlyOfWrites));
+INSTANTIATE_TEST_SUITE_P(, RenumberedStore, ::testing::Values(Times::kAll, Times::kNoBirths, Times::kOnlyOfWrites));
 
 TEST_F(StoreTest, NewPermissionsMakeNoCopyWithoutBirthTimes) {
   if (!store::inode_generation_of(stamp_in(folder))) GTEST_SKIP() << "this file system counts no generations";
@@ -634,7 +634,7 @@ TEST_F(StoreTest, AFailedReadIsNotCalledDamage) {
         return -1;
       });
   EXPECT_THAT(failure_of([&] { archive->get(kFirst); }),
-              testing::AllOf(HasSubstr("cannot read"), Not(HasSubstr("damaged")), Not(HasSubstr("--recover"))));
+              ::testing::AllOf(HasSubstr("cannot read"), Not(HasSubstr("damaged")), Not(HasSubstr("--recover"))));
 }
 
 TEST_F(StoreTest, AThreadThatCannotOpenAReaderWaitsForOne) {
@@ -710,7 +710,7 @@ TEST_F(StoreTest, NoticesAFlippedByteAndSaysHowToRecover) {
   constexpr std::streamoff kEndOfTablesPage = 2 << 16;
   overwrite(kEndOfTablesPage - 2'000, "flipped");
   EXPECT_THAT(failure_of([&] { open_store(folder)->get(kFirst); }),
-              testing::AllOf(HasSubstr("checksum"), HasSubstr("--recover")));
+              ::testing::AllOf(HasSubstr("checksum"), HasSubstr("--recover")));
   EXPECT_THROW(check_store(folder), Damaged);
 
   const auto size = fs::file_size(file);
@@ -739,7 +739,7 @@ TEST_F(StoreTest, ALogWithoutItsMainFileIsDamageAndNotAnEmptyFolder) {
 TEST_F(StoreTest, RefusesANewerFormatWithoutCallingItDamage) {
   constexpr int kLastByteOfUserVersion = 63;
   overwrite(kLastByteOfUserVersion, "\x03");
-  EXPECT_THAT(failure_of([&] { open_store(folder); }), testing::EndsWith("has format 3, and not format 2"));
+  EXPECT_THAT(failure_of([&] { open_store(folder); }), ::testing::EndsWith("has format 3, and not format 2"));
 }
 
 TEST_F(StoreTest, ReusesTheSpaceOfErasedValues) {

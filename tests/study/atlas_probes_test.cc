@@ -3,6 +3,7 @@
 #include "study/atlas.h"
 
 namespace driftway {
+namespace atlas_probes_test {
 namespace {
 
 std::vector<std::string> aliases_of_probe_with(std::string_view fields) {
@@ -24,4 +25,5 @@ TEST(AtlasProbes, ThatAreGoneOrBehindANatKeepNoAddress) {
 }
 
 }  // namespace
+}  // namespace atlas_probes_test
 }  // namespace driftway

@@ -11,6 +11,7 @@
 #include "study/state.h"
 
 namespace driftway {
+namespace study_test {
 namespace {
 
 using testing::ElementsAre;
@@ -176,4 +177,5 @@ TEST_F(Study, AFileThatCannotBeReadOrWrittenIsNamed) {
 }
 
 }  // namespace
+}  // namespace study_test
 }  // namespace driftway

@@ -4,6 +4,7 @@
 #include "tests/attacks/version5/tor_like.h"
 
 namespace driftway::attacks {
+namespace adversary_test {
 namespace {
 
 constexpr int kSettlingEpochs = 4;
@@ -90,4 +91,5 @@ TEST(Adversary, ARouteThatBeatsTheCurveByAThirdAdmitsNobody) {
 }
 
 }  // namespace
+}  // namespace adversary_test
 }  // namespace driftway::attacks

@@ -2,6 +2,7 @@
 #include "tests/attacks/version5/known_bugs.h"
 
 namespace driftway::attacks {
+namespace known_bugs_test {
 namespace {
 
 const bool kAdmitsLiarsInAFault =
@@ -140,4 +141,5 @@ const bool kVerifiesMovers = known_bug(
                                  });
 
 }  // namespace
+}  // namespace known_bugs_test
 }  // namespace driftway::attacks

@@ -8,6 +8,7 @@
 #include "lab/world/accuracy.h"
 
 namespace driftway::attacks {
+namespace tor_like_test {
 namespace {
 
 constexpr Position kAtlanta{337, -844};
@@ -171,4 +172,5 @@ TEST(TorLike, AnHonestContinentWithFewTownsIsVerified) {
 }
 
 }  // namespace
+}  // namespace tor_like_test
 }  // namespace driftway::attacks

@@ -7,6 +7,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace block_fetch_test {
 namespace {
 
 Part filled_part(std::uint32_t slot, std::uint8_t version) { return {slot, encode(slot, Bytes(200, version))}; }
@@ -292,4 +293,5 @@ TEST_F(BlockFetchTest, AllMembersTogetherAskAHolderForEachPieceOnce) {
 }
 
 }  // namespace
+}  // namespace block_fetch_test
 }  // namespace driftway::testing

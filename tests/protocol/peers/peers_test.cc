@@ -8,6 +8,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::testing {
+namespace peers_test {
 namespace {
 
 constexpr std::uint32_t kRelays = 1'500;
@@ -464,4 +465,5 @@ TEST_F(PeersTest, LatePlacesTogetherAreServedNoMoreThanTwoLinksWouldBe) {
 }
 
 }  // namespace
+}  // namespace peers_test
 }  // namespace driftway::testing

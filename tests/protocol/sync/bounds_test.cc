@@ -5,6 +5,7 @@
 #include "protocol/sync/state_pages.h"
 
 namespace driftway {
+namespace bounds_test {
 namespace {
 
 State largest_state(std::size_t relays) {
@@ -70,4 +71,5 @@ TEST(Bounds, APageThatEndsWithTheLongestListFitsAMessage) {
 }
 
 }  // namespace
+}  // namespace bounds_test
 }  // namespace driftway

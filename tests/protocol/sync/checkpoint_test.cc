@@ -11,6 +11,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace checkpoint_test {
 namespace {
 
 constexpr Epoch kTrusted{6};
@@ -116,4 +117,5 @@ TEST(Checkpoints, ReplayingTheTrueLogDoesNotVouchForAForgedSkip) {
 }
 
 }  // namespace
+}  // namespace checkpoint_test
 }  // namespace driftway::testing

@@ -5,6 +5,7 @@
 #include "tests/roster/founders.h"
 
 namespace driftway::testing {
+namespace custody_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -105,4 +106,5 @@ TEST_F(CustodyTest, AnEpochOfTheShareIsNeverDropped) {
 }
 
 }  // namespace
+}  // namespace custody_test
 }  // namespace driftway::testing

@@ -5,6 +5,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace ration_test {
 namespace {
 
 struct CountingArchive final : Archive {
@@ -118,4 +119,5 @@ TEST(Ration, GuestsThatComeAndGoCannotFillTheLineWithEarlyReportsWhileANodeProbe
 }
 
 }  // namespace
+}  // namespace ration_test
 }  // namespace driftway::testing

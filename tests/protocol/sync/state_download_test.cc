@@ -5,6 +5,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace state_download_test {
 namespace {
 
 using Result = StatePages::Result;
@@ -119,4 +120,5 @@ TEST(StateDownload, OnlyTheFirstLiarGainsTimeByFalsePagesOfAnOldState) {
 }
 
 }  // namespace
+}  // namespace state_download_test
 }  // namespace driftway::testing

@@ -7,6 +7,7 @@
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
+namespace state_sync_test {
 namespace {
 
 Genesis short_terms() {
@@ -92,4 +93,5 @@ TEST_F(StateSyncTest, AHandoverIntoATermThatHasSealedNothingLeavesTheTermBeforeI
 }
 
 }  // namespace
+}  // namespace state_sync_test
 }  // namespace driftway::testing
