@@ -10,7 +10,7 @@ endfunction()
 
 # A test in these suites fails if it starts a thread, so TSan could find nothing in it, and does not run it.
 # In the second list, that holds for all but the tests that have Thread in their names.
-set(threadless attacks beacon directory geo lab_arena lab_churn lab_sim lab_verloc lab_wide lab_world log protocol roster
+set(threadless attacks beacon directory geo lab_arena lab_churn lab_sim lab_verloc lab_world log protocol roster
                rule2 rule3)
 set(seldom_threaded audit rule)
 if(DRIFTWAY_SANITIZE STREQUAL thread)
