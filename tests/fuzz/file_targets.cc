@@ -20,9 +20,8 @@ constexpr std::string_view kSpreadsheetRoster = "\xef\xbb\xbfRelays\r\nLon;LAT;i
 constexpr std::string_view kRoundTrips = "from,to,rtt_ms\na,d,160.5\nd,a,1.61e2\na,\"b, c\",41\nx,a,3\n";
 constexpr std::string_view kAtlasProbes =
     R"({"results":[{"id":1,"country_code":"DE","geometry":{"coordinates":[8.7,50.1]},"address_v6":"::1"}]})";
-constexpr std::string_view kAtlasPings =
-    R"([{"type":"ping","prb_id":1,"dst_name":"a","dst_addr":"192.0.2.1",)"
-    R"("result":[{"rtt":1.5},{"x":"*"},{"rtt":1,"dup":1}]}])";
+constexpr std::string_view kAtlasPings = R"([{"type":"ping","prb_id":1,"dst_name":"a","dst_addr":"192.0.2.1",)"
+                                         R"("result":[{"rtt":1.5},{"x":"*"},{"rtt":1,"dup":1}]}])";
 constexpr std::string_view kHistory = "id,country,since\nrelay-00000,DE,2024-02-29\nx,IS,2026-03-01T12:00:00Z\n";
 constexpr std::size_t kMostRelaysJudged = 40;
 
