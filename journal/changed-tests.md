@@ -246,3 +246,7 @@ Nobody else has checked these.
 | Printed torrcs in `faults.tor`, `faults.choice` and `TorChoice` | [They have no list now](bugs/other-ways-for-a-list-to-stay.md), so tests of what it held are deleted, or use routers. |
 | `faults.tor.tor_enters_only_…` | Its check of links moved from a printed torrc to a followed one. It failed once on the Tor that prefers IPv6, with a link to an authority, which the manual allows for a first directory. That Tor's circuits are checked instead. |
 | `faults.directory_feed.only_a_private_network_…` | A consensus with no public address is [no longer checked by default](bugs/tors-signatures-are-not-checked.md). That is a weaker promise to test networks. |
+
+### Two tests of the probes
+
+`SecondAddress.ThatIsSilent…` and `NotAsked.IsNotWonBySilenceOnOneFamily…` expected no answer where only IPv4 answers. That was version 1's report, which nodes no longer make. They now expect the time that is marked as over IPv4 alone, as every later version reports it.

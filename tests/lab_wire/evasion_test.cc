@@ -94,9 +94,7 @@ TEST_F(SecondAddress, ThatIsFarAwaySetsTheTime) {
   EXPECT_GE(reported.time(), Milliseconds{200});
 }
 
-TEST_F(SecondAddress, ThatIsSilentGetsNoAnswer) {
-  EXPECT_EQ(report_if_ipv6_adds(std::nullopt).units, RoundTrip::kNoAnswer);
-}
+TEST_F(SecondAddress, ThatIsSilentMarksTheTime) { EXPECT_TRUE(report_if_ipv6_adds(std::nullopt).is_ipv4_only()); }
 
 }  // namespace
 }  // namespace evasion_test

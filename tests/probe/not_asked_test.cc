@@ -95,7 +95,8 @@ TEST(NotAsked, IsNotWonBySilenceOnOneFamilyEvenByAllWhoHaveIt) {
     return exchange.asked.back().family == kIpv4 ? std::optional(Milliseconds{30}) : std::nullopt;
   };
   exchange.run();
-  EXPECT_EQ(exchange.results->relays[0].round_trips, (std::vector{kTrue, kSilent, kTrue, kSilent}));
+  const RoundTrip marked = RoundTrip::over_ipv4_only(Milliseconds{30});
+  EXPECT_EQ(exchange.results->relays[0].round_trips, (std::vector{kTrue, marked, kTrue, marked}));
 }
 
 TEST(BrokenIpv6, LeavesARelayItsTimesOverIpv4) {
