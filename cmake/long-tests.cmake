@@ -24,4 +24,6 @@ set_tests_properties(
   ThinLines.CarryABlockWhoseReportsWereSignedTwice
   Tickets.GiveNoLaterSeatToAnImageOfARunningNodeWithoutSeats
   TwoFifthsLost.PauseTheLogUntilTwoMinutesAfterTheirReturnAtMost
+  WithTickets/FolderHistories.NoneLetsAKeyVoteTwiceAndRecoveryAlwaysStarts/false
+  WithTickets/FolderHistories.NoneLetsAKeyVoteTwiceAndRecoveryAlwaysStarts/true
   PROPERTIES COST 60)

@@ -63,6 +63,44 @@ Now each test in such a suite asks glibc at its end whether the process ever had
 | TSan without its record of calls | Only 6% of a simulation's time is there. Most is in the checks of reads and writes. |
 | A quicker linker | All links of the ASan build take 170 s together, or 5 s of the machine. |
 
+## From 41 minutes towards 20
+
+By release 0.4.0, CI took 2,442 s. Nearly all of it is bound by the processor. These are CPU seconds of single runs on a busy machine, and they reverse two decisions above.
+
+| Change | Before | After |
+|---|---|---|
+| Every build compiles a folder as one unit. clang-tidy still shows that each file has its own includes. | 3,300 for 0.4.0's programs | 890 for its `driftway-audit` alone. On another machine, `make` took 97 s for 162. |
+| Each suite of tests is one unit too, with a namespace for each file | 1,700 at `-O1` | Not measured alone |
+| The vectors compile by folder, and the slow builds repeat them for fewer numbers of threads | 1,850, already by folder | 1,550, with version 5 added |
+| The sanitizers skip sweeps of seeds and sizes | 5,850 in a build that counts lines | 2,480 |
+| ASan skips version 5's long scenarios | 10,500 | About 700 |
+| TSan skips the scenarios of the rule, which have one thread | Over 3,500 | 0 |
+| The sanitizers build no benchmarks, which they never ran | Not measured | |
+
+**What the sanitizers lose.** We counted the lines of `src` and `frozen` that the slow suites reach. With the sweeps it was 18,841, and without them 18,825. Of the other 16, 14 are a preview's sampling, whose test was put back.
+That count did not cover what was skipped later: version 5's long scenarios, the frozen rules' scenarios, and a week of alarms. The plain build runs them all.
+
+**The result misses 20 minutes.** The whole took 1,268 s on 966c1cc0, with most objects already in ccache: 789 s for the first phase, 29 for the fuzzers, and 444 in real time. No run from an empty cache was finished.
+What is left is ASan (7,100 CPU seconds, mostly simulations), clang-tidy (4,300) and the plain build's tests (3,900). Under TSan, eight at a time, the real-time tests outlast the plain build's by two minutes.
+
+| Tried and dropped | Result |
+|---|---|
+| A precompiled header of the standard library, fmt and Boost for g++ | 6 to 17% less. Most of the parsing is our own headers' templates. |
+| `nice` for the plain build and the vectors | They starved behind the sanitizers, and their longest steps then ran alone. |
+
+### The epoch, built by folder
+
+9,000 relays ran on 100 local nodes for one epoch of 60 s (`--uneven --family spread --seed 5`), three times on each commit in turn. The host was short of CPU in all but the last run, so this shows neither a gain nor a loss.
+
+| | 17068b00 | c1614e79 |
+|---|---|---|
+| The slowest node's wait, s | 25.8, 33.8, 32.5 | 44.3, 33.0, 2.7 |
+| The median node's CPU, s | 13.0, 14.8, 15.5 | 13.6, 16.2, 13.9 |
+| Honest verified, % | 63, 69, 79 | 68, 72, 79 |
+| False claims accepted, % | 1.7, 0, 1.7 | 1.6, 0.9, 0.1 |
+
+All six had one verdict, and missed the bound on accuracy. Why the quiet run did so too is not traced.
+
 ## Do the tests of safety fail when they should?
 
 A model that had written none of them removed one check at a time, and ran the unit tests of that part.
