@@ -250,3 +250,4 @@ Nobody else has checked these.
 ### Two tests of the probes
 
 `SecondAddress.ThatIsSilent…` and `NotAsked.IsNotWonBySilenceOnOneFamily…` expected no answer where only IPv4 answers. That was version 1's report, which nodes no longer make. They now expect the time that is marked as over IPv4 alone, as every later version reports it.
+A model that did not write that change checked it, and asked for the first test's bound on the time.

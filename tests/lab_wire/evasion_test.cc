@@ -94,7 +94,11 @@ TEST_F(SecondAddress, ThatIsFarAwaySetsTheTime) {
   EXPECT_GE(reported.time(), Milliseconds{200});
 }
 
-TEST_F(SecondAddress, ThatIsSilentMarksTheTime) { EXPECT_TRUE(report_if_ipv6_adds(std::nullopt).is_ipv4_only()); }
+TEST_F(SecondAddress, ThatIsSilentMarksTheTime) {
+  const RoundTrip reported = report_if_ipv6_adds(std::nullopt);
+  EXPECT_TRUE(reported.is_ipv4_only());
+  EXPECT_LT(reported.unmarked().time(), Milliseconds{200});
+}
 
 }  // namespace
 }  // namespace evasion_test
