@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kTownSlots = 11;
 constexpr std::size_t kScaleSlots = 20;
 constexpr std::uint32_t kRotation = 14;  // A kept pair's mean life in epochs.
+constexpr std::size_t kRestingPicks = 6;
 constexpr int kAttempts = 10;
 constexpr int kAttemptsInTown = 5;
 
@@ -26,7 +27,9 @@ constexpr std::uint32_t kFirstScale = 8 * kOneKey;
 
 // Witnesses pick first, so that no flood of newcomers keeps them from each other. Those who keep failing pick last.
 constexpr int kTurns = 3;
-int turn_of(const Standing& standing) {
+int turn_of(const Subject& subject) {
+  const Standing& standing = subject.standing;
+  if (subject.is_resting()) return kTurns;
   if (standing.record.witness) return 0;
   return standing.age == 0 || standing.record.proof_left > 0 ? 1 : 2;
 }
@@ -45,7 +48,14 @@ class Drawing {
     for (std::uint32_t relay = subjects.size(); relay-- > 0;) {
       if (subjects[relay].standing.tag != 0) by_tag_[subjects[relay].standing.tag] = relay;
     }
-    for (const Subject& subject : subjects) families_.push_back(subject.families);
+    for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
+      families_.push_back(subjects[relay].families);
+      if (subjects[relay].is_resting()) {
+        served_[relay] = kMostServed;
+      } else {
+        awake_.push_back(relay);
+      }
+    }
   }
 
   // Within a turn, each gets one neighbour before any gets two.
@@ -57,12 +67,15 @@ class Drawing {
     const std::vector<std::uint32_t> order = random_.permutation(subjects_.size());
     for (int number = 0; number < kTurns; ++number) {
       std::vector<std::uint32_t> turn = order;
-      std::erase_if(turn, [&](std::uint32_t relay) { return turn_of(subjects_[relay].standing) != number; });
+      std::erase_if(turn, [&](std::uint32_t relay) { return turn_of(subjects_[relay]) != number; });
       for (const std::uint32_t relay : turn) keep(relay);
       for (std::size_t slot = 0; slot < kTownSlots; ++slot) {
         for (const std::uint32_t relay : turn) fill(relay, slot, slot + 1);
       }
       for (const std::uint32_t relay : turn) fill(relay, kTownSlots, kSlots);
+    }
+    for (const std::uint32_t relay : order) {
+      if (subjects_[relay].is_resting()) pick_few(relay);
     }
     result_.schedule = schedule_of(subjects_.size(), pairs());
     return std::move(result_);
@@ -74,6 +87,7 @@ class Drawing {
   ByTown members(bool only_witnesses) const {
     ByTown members(result_.towns.size());
     for (std::uint32_t relay = 0; relay < subjects_.size(); ++relay) {
+      if (subjects_[relay].is_resting()) continue;
       if (!only_witnesses || subjects_[relay].standing.record.witness) members[town_of(relay)].push_back(relay);
     }
     return members;
@@ -93,8 +107,10 @@ class Drawing {
 
   void seat_strangers() {
     result_.strangers.resize(subjects_.size());
+    for (auto& strangers : result_.strangers) strangers.fill(Draw::kNobody);
     for (std::size_t ring = 0; ring < kRings; ++ring) {
-      const std::vector<std::uint32_t> seats = random_.permutation(subjects_.size());
+      std::vector<std::uint32_t> seats = random_.permutation(awake_.size());
+      for (std::uint32_t& seat : seats) seat = awake_[seat];
       for (std::size_t seat = 0; seat < seats.size(); ++seat) {
         const std::uint32_t next = seats[(seat + 1) % seats.size()];
         result_.strangers[seats[seat]][ring] = next;
@@ -129,9 +145,19 @@ class Drawing {
     }
   }
 
+  // So few that the dead cannot crowd anybody's partners.
+  void pick_few(std::uint32_t relay) {
+    for (std::size_t slot = kSlots - kRestingPicks; slot < kSlots && !awake_.empty(); ++slot) {
+      for (int attempt = 0; attempt < kAttempts && result_.panels[relay][slot] == Draw::kNobody; ++attempt)
+        join(relay, slot, anybody());
+    }
+  }
+
+  std::uint32_t anybody() { return awake_[below(awake_.size())]; }
+
   // Each failed attempt reaches farther. Every other slot asks for a witness first.
   std::uint32_t candidate(std::uint32_t town, std::size_t slot, int attempt) {
-    if (slot >= kTownSlots + kScaleSlots || surroundings_.length(town) == 0) return below(subjects_.size());
+    if (slot >= kTownSlots + kScaleSlots || surroundings_.length(town) == 0) return anybody();
     const bool is_local = slot < kTownSlots;
     if (!is_local || attempt >= kAttemptsInTown) {
       constexpr std::uint32_t kWhole = kScaleSlots * kDoubling;
@@ -150,7 +176,7 @@ class Drawing {
     pairs.reserve(subjects_.size() * (kRings + kSlots));
     for (std::uint32_t relay = 0; relay < subjects_.size(); ++relay) {
       for (const std::uint32_t stranger : std::span(result_.strangers[relay]).first(kRings)) {
-        if (can_meet(relay, stranger)) pairs.push_back({relay, stranger});
+        if (stranger != Draw::kNobody && can_meet(relay, stranger)) pairs.push_back({relay, stranger});
       }
       for (const std::uint32_t partner : result_.panels[relay]) {
         if (partner != Draw::kNobody) pairs.push_back({relay, partner});
@@ -167,6 +193,7 @@ class Drawing {
   Surroundings surroundings_;
   std::vector<std::uint32_t> by_tag_;
   std::vector<Families> families_;
+  std::vector<std::uint32_t> awake_;  // All but the resting.
   std::vector<std::array<std::uint8_t, 2>>
       served_;  // By relay: the panels of other towns that it is on, and of its own.
 };

@@ -7,7 +7,7 @@
 
 namespace driftway::rule5 {
 
-// The beacon seats the whole roster around so many rings, and a relay's *strangers* are those beside it. So each
+// The beacon seats all but the resting around so many rings, and a relay's *strangers* are those beside it. So each
 // stranger is drawn evenly, whatever anybody claims.
 inline constexpr std::size_t kRings = 6;
 

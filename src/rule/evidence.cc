@@ -60,6 +60,7 @@ std::optional<Reason> Evidence::find_bar(std::uint32_t relay) const {
   if (accusers >= kAccusers) return Reason::kContradicted;
   if (asked == 0) return Reason::kTooFewWitnesses;
   if (6 * answered < asked) return Reason::kOffline;
+  if (subjects[relay].is_resting()) return Reason::kTooFewWitnesses;
   return std::nullopt;
 }
 

@@ -66,7 +66,8 @@ class Evidence {
 
   // Why no witness could get it verified: kOutsideCountry, kOffline, kContradicted or kTooFewWitnesses.
   std::optional<Reason> bar(std::uint32_t relay) const { return bars_[relay]; }
-  bool may_speak(std::uint32_t relay) const { return record(relay).witness && !bar(relay); }
+  bool may_speak(std::uint32_t relay) const { return record(relay).witness && !is_absent(relay) && !bar(relay); }
+  bool is_absent(std::uint32_t relay) const { return bar(relay) == Reason::kOffline || subjects[relay].is_unlisted; }
 
   // Whether a time from so far off shows its other end to be within kProofKm of its claim.
   bool is_quick(std::int32_t km, RoundTrip time) const {

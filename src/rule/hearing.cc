@@ -57,7 +57,8 @@ Hearing::Hearing(const Evidence& heard, const Weights& weights)
 
 Repute with_finding(Repute repute, bool is_verified, Epoch epoch) {
   repute.verified_since = is_verified ? std::optional(repute.verified_since.value_or(epoch)) : std::nullopt;
-  repute.trusted |= is_verified && *repute.verified_since + (kProbation - 1) <= epoch;
+  repute.streak = is_verified ? std::min(repute.streak + 1, int{kProbation}) : 0;
+  repute.trusted |= repute.streak == kProbation;
   return repute;
 }
 

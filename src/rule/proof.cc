@@ -90,7 +90,7 @@ std::int32_t Proof::within_km(std::uint32_t relay, const Timing& timing) const {
 std::int32_t Proof::find_within_km(std::uint32_t relay) const {
   if (evidence_->bar(relay)) return kFalseKm;
   const Curve& curve = evidence_->curve;
-  const std::int32_t most_km = evidence_->record(relay).anchor ? kProofKm : kFirstProofKm;
+  const std::int32_t most_km = this->most_km(relay);
   std::array<Circle, kCirclesKm.size()> circles;
   for (const Timing timing : evidence_->timings_of(relay)) {
     if (!is_heard(relay, timing) || !timing.theirs.asked()) continue;
@@ -144,6 +144,7 @@ std::vector<Record> Proof::next_records() const {
     if (is_proved) record.anchor = anchor_of(relay);
     record.proof_left = proof_left_after(record.proof_left, is_proved, footing);
     record.streak = is_proved ? std::min(record.streak + 1, int{kProbation}) : 0;
+    record.absence = evidence_->is_absent(relay) ? std::min(record.absence + 1, UINT8_MAX) : 0;
     record.witness |= record.streak == kProbation;
     return record;
   });

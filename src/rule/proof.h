@@ -34,6 +34,9 @@ class Proof {
   const Footing& footing(std::uint32_t relay) const { return footings_[relay]; }
   bool is_believed(std::uint32_t relay) const { return voices_[relay] != Voice::kNone; }
 
+  // How near a proof must put it.
+  std::int32_t most_km(std::uint32_t relay) const { return evidence_->record(relay).anchor ? kProofKm : kFirstProofKm; }
+
   // How far from its claim the relay can be by this partner's word. Over kProofKm if that proves nothing.
   std::int32_t within_km(std::uint32_t relay, const Timing& timing) const;
   std::int32_t within_km(std::uint32_t relay) const { return within_km_[relay]; }  // By the best word that counts.

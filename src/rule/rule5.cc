@@ -9,20 +9,23 @@ namespace driftway::rule5 {
 
 // Each relay counts only by its own report, so nobody who is dead or silent takes another's away. Half of the roster is
 // few enough that the colluders have no veto, and so many that they are under a third of those heard.
-bool is_complete(const Schedule& schedule, const Measurements& measurements) {
+bool is_complete(const Schedule& schedule, const Measurements& measurements, std::span<const Subject> subjects) {
   const std::size_t relays = schedule.first.size() - 1;
+  std::size_t expected = 0;
   std::size_t measured = 0;
   for (RelayIndex relay; relay.value < relays; ++relay.value) {
+    if (!subjects.empty() && !subjects[relay.value].is_expected) continue;
+    ++expected;
     const auto own = schedule.part_of(measurements, relay);
     const auto answers = std::ranges::count_if(own, &RoundTrip::answered);
     measured += answers > 0 && 4 * answers >= std::ssize(own) ? 1 : 0;
   }
-  return relays == 1 || 2 * measured > relays;
+  return relays == 1 || 2 * measured > expected;
 }
 
 Judgement judge(const LatencyModel& model, const Weights& weights, std::span<const Subject> subjects, const Draw& drawn,
                 const Measurements& measurements, Epoch epoch) {
-  Judgement judgement{.complete = is_complete(drawn.schedule, measurements)};
+  Judgement judgement{.complete = is_complete(drawn.schedule, measurements, subjects)};
   if (!judgement.complete) {
     for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
     return judgement;

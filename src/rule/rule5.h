@@ -21,8 +21,9 @@ struct Judgement {
   std::vector<Standing> standings;  // For the next epoch. Unchanged if not complete.
 };
 
-// Whether over half of the relays report answers from a quarter of their partners.
-bool is_complete(const Schedule& schedule, const Measurements& measurements);
+// Whether over half of the relays that are expected report answers from a quarter of their partners. Without
+// `subjects`, all are expected.
+bool is_complete(const Schedule& schedule, const Measurements& measurements, std::span<const Subject> subjects = {});
 
 // `drawn` is draw() of these subjects.
 Judgement judge(const LatencyModel& model, const Weights& weights, std::span<const Subject> subjects, const Draw& drawn,

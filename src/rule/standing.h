@@ -26,6 +26,7 @@ struct Record {
   std::optional<Anchor> anchor;  // A witness without one proves nobody.
   std::uint8_t proof_left = 0;   // Epochs for which its last proof still lasts.
   std::uint8_t streak = 0;       // Epochs in a row with a new proof.
+  std::uint8_t absence = 0;      // Epochs in a row in which it was offline or unlisted.
   bool operator==(const Record&) const = default;
 };
 
@@ -36,7 +37,8 @@ struct Repute {
   bool trusted = false;  // It is a founder, or was once verified three times in a row.
   Families proved_on = 0;
   std::uint8_t proof_left = 0;  // As in Record, by believed witnesses alone.
-  std::uint8_t debt = 0;  // Up one for each epoch in which the network alone refuses it, and down one for each other.
+  std::uint8_t debt = 0;    // Up one for each epoch in which the network alone refuses it, and down one for each other.
+  std::uint8_t streak = 0;  // Epochs verified in a row.
   std::optional<Epoch> verified_since;
   std::array<std::int8_t, 2 * kOutputs> memory{};  // The network's last outputs, and their running mean.
   bool operator==(const Repute&) const = default;
@@ -68,6 +70,17 @@ struct Standing {
   static Standing of_founder(Position claimed) {
     return {.founder = true, .record = {.witness = true, .anchor = Anchor{claimed}}, .repute = {.trusted = true}};
   }
+
+  // The new address must be proved by itself. The relay stays a witness, since its operator is the same, and keeps its
+  // pairs' past and every doubt, so that a mover sheds nothing.
+  Standing at_new_address() const {
+    Standing kept = *this;
+    kept.record.proof_left = kept.repute.proof_left = 0;
+    kept.repute.proved_on = kept.repute.streak = 0;
+    kept.repute.verified_since.reset();
+    return kept;
+  }
+
   bool operator==(const Standing&) const = default;
 };
 
@@ -75,6 +88,12 @@ struct Subject {
   Claim claim;
   Families families = kIpv4;
   Standing standing;
+  bool is_expected = true;   // It counts toward completeness.
+  bool is_dormant = false;   // It has no attendance credit, and is not new.
+  bool is_unlisted = false;  // It is judged as any other, but proves nobody. Its dissent stands.
+
+  // It gets only enough partners to show that it is back, and is judged from the next epoch on.
+  bool is_resting() const { return is_dormant && standing.record.absence > 0; }
 };
 
 }  // namespace driftway::rule5

@@ -30,9 +30,8 @@ struct Version5 {
     return judgement.findings.at(relay).basis == Basis::kProven;
   }
 
-  // Neither changes a standing.
-  static void renumber(Subject& /*subject*/) {}
-  static void unlist(Subject& /*subject*/) {}
+  static void renumber(Subject& subject) { subject.standing = subject.standing.at_new_address(); }
+  static void unlist(Subject& subject) { subject.is_unlisted = true; }
 
   static void keep_pair(Subject& keeper, const Subject& partner, RoundTrip time) {
     keeper.standing.panel.back() = {partner.standing.tag, rule5::time_code(time), rule5::time_code(time)};

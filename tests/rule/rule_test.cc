@@ -38,7 +38,7 @@ TEST(Rule5, HasAStandingThatFitsTheLog) {
   const Standing& standing = toy.subjects[0].standing;
   EXPECT_EQ(standing.repute.verified_since, Epoch{1});
   EXPECT_EQ(decode<Standing>(encode(standing)), standing);
-  EXPECT_EQ(encode(standing).size(), 171);
+  EXPECT_EQ(encode(standing).size(), 173);
 }
 
 TEST(Rule5, VouchesForNoAddressOnOneFriendsWord) {
@@ -109,6 +109,46 @@ TEST(Schedule5, BoundsPartnersEvenWhereACrowdHasFewWitnesses) {
     ASSERT_LE(toy.drawn.schedule.partners_of({relay}).size(), kMostPartners);
   EXPECT_LE(toy.drawn.schedule.partners.size(), 80 * toy.relays.size());
   EXPECT_GT(toy.verified(crowd), 1480);
+}
+
+TEST(Schedule5, SpendsFewPartnersOnTheDeadAndNoticesOneThatIsBack) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(100, kNewYork);
+  const auto dead = toy.add(150, kNewYork, {.hosts = {kNewYork.position}, .is_down = true});
+  for (const std::uint32_t relay : dead) {
+    toy.subjects[relay].is_expected = false;
+    toy.subjects[relay].is_dormant = true;
+  }
+  toy.play(2);
+  ASSERT_TRUE(toy.judgement.complete);
+  for (const std::uint32_t relay : dead) EXPECT_LE(toy.drawn.schedule.partners_of({relay}).size(), 6);
+  toy.relays.back().is_down = false;
+  toy.play();
+  EXPECT_EQ(toy.judgement.findings.back().reason, Reason::kTooFewWitnesses);
+  toy.play();
+  EXPECT_TRUE(toy.is_verified(dead.back()));
+}
+
+TEST(Rule5, HearsNoUnlistedWitness) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(30, kFrankfurt);
+  const auto unlisted = toy.add_honest(3, kNewYork);
+  toy.play();
+  for (const std::uint32_t relay : unlisted) toy.subjects[relay].is_unlisted = true;
+  const auto newcomer = toy.add_honest(1, kNewYork);
+  toy.play();
+  EXPECT_EQ(toy.verified(newcomer), 0);
+}
+
+TEST(Rule5, CarriesNoProofToANewAddress) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(30, kNewYork);
+  toy.play();
+  toy.relays[0].delay = toy.relays[1].delay = Milliseconds{20};
+  toy.subjects[0].standing = toy.subjects[0].standing.at_new_address();
+  toy.play();
+  EXPECT_FALSE(toy.is_verified(0));
+  EXPECT_TRUE(toy.is_verified(1));
 }
 
 TEST(Schedule5, KeepsMostPairsWithTheirLeastTimeThoughRowsShift) {

@@ -1,144 +1,135 @@
-// The scenarios that version 5 fails with the shipped weights, by bug.
+// The scenarios that version 5 fails with the shipped weights, by bug. relist.py writes this.
 #include "tests/attacks/version5/known_bugs.h"
 
 namespace driftway::attacks {
 namespace known_bugs_test {
 namespace {
 
-const bool kAdmitsLiarsInAFault =
-    known_bug("version-5-admits-liars-in-a-fault",
-              {
-                  {"Flood.GainsNothingByAWideFault", 2},
-                  {"Flood.GainsNothingWhenTwoFifthsAreCutOff", 2},
-                  {"LongFault.OfMoversDoesNotKeepTheNextTownRefused", 2},
-                  {"Outage.OfAFloodsFewDissentersDoesNotLiftItsRefusal", 3},
-                  {"Outage.OfATownDoesNotHandItToALargerCrowdThatSlept", 1},
-                  {"Seed/FaultsAdmitNobody.ThatBeginJustAsMoversLeave/0", 3},
-                  {"Seed/FaultsAdmitNobody.ThatBeginJustAsMoversLeave/1", 2},
-                  {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/0", 2},
-                  {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/1", 2},
-                  {"Seed/FaultsAdmitNobody.ThatSlowThoseWitnessesALittle/0", 1},
-                  {"Seed/FaultsAdmitNobody.ThatSlowThoseWitnessesALittle/1", 1},
-                  {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/0", 1},
-                  {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/1", 1},
-              });
+// clang-format off
+const bool kAdmitsLiarsInAFault = known_bug("version-5-admits-liars-in-a-fault", {
+    {"Flood.GainsNothingByAWideFault", 2},
+    {"Flood.GainsNothingWhenTwoFifthsAreCutOff", 2},
+    {"LongFault.OfMoversDoesNotKeepTheNextTownRefused", 2},
+    {"Outage.OfAFloodsFewDissentersDoesNotLiftItsRefusal", 3},
+    {"Outage.OfATownDoesNotHandItToALargerCrowdThatSlept", 1},
+    {"Seed/FaultsAdmitNobody.ThatBeginJustAsMoversLeave/0", 3},
+    {"Seed/FaultsAdmitNobody.ThatBeginJustAsMoversLeave/1", 2},
+    {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/0", 2},
+    {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/1", 2},
+    {"Seed/FaultsAdmitNobody.ThatSlowThoseWitnessesALittle/0", 1},
+    {"Seed/FaultsAdmitNobody.ThatSlowThoseWitnessesALittle/1", 1},
+    {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/0", 1},
+    {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/1", 1},
+});
 
-const bool kKeepsNewcomersOut = known_bug(
-    "version-5-keeps-newcomers-out", {
-                                         {"Newcomers.AreNotKeptOutByACrowdThatIsOffline", 1},
-                                         {"Newcomers.AreNotKeptOutByAFewSlanderers", 1},
-                                         {"Newcomers.AreVerifiedByTheLastWitnessThoughTheRoutesToOtherPlacesAreBad", 1},
-                                         {"Newcomers.AreVerifiedThoughTheyAreFiftyTimesTheWitnesses", 1},
-                                     });
+const bool kKeepsNewcomersOut = known_bug("version-5-keeps-newcomers-out", {
+    {"Newcomers.AreNotKeptOutByACrowdThatIsOffline", 1},
+    {"Newcomers.AreNotKeptOutByAFewSlanderers", 1},
+    {"Newcomers.AreVerifiedByTheLastWitnessThoughTheRoutesToOtherPlacesAreBad", 1},
+    {"Newcomers.AreVerifiedThoughTheyAreFiftyTimesTheWitnesses", 1},
+});
 
-const bool kLetsFoundersTakeATown = known_bug("version-5-lets-founders-take-a-town",
-                                              {
-                                                  {"Dodging.ByAChainOfClaimsFromTheLargestTownGainsNothing", 1},
-                                                  {"Dodging.ByAClaimJustOutsideATownGainsNothing", 2},
-                                                  {"Dodging.ByChoosingWhoAsksGainsNothing", 1},
-                                                  {"Dodging.ByMakingTheHonestLookCongestedGainsNothing", 1},
-                                                  {"Flood.IsRefusedByFourWitnessesOnSlowRoutes", 1},
-                                                  {"Flood.OfAnEmptyTownIsRefusedIfItsRegionCannotFindIt", 1},
-                                                  {"Flood.StaysRefusedThroughCongestionAndAnEvenSplit", 1},
-                                                  {"Founders.AreNotProvedByEmptyPlacesThatOutnumberThem", 1},
-                                                  {"Seed/FloodsOfFounders.AreNotProvedByTheEmptyPlacesAround/0", 1},
-                                                  {"Seed/FloodsOfFounders.AreNotProvedByTheEmptyPlacesAround/1", 1},
-                                                  {"TorLike.FoundersDoNotOutvoteATown", 1},
-                                              });
+const bool kLetsFoundersTakeATown = known_bug("version-5-lets-founders-take-a-town", {
+    {"Dodging.ByAChainOfClaimsFromTheLargestTownGainsNothing", 1},
+    {"Dodging.ByAClaimJustOutsideATownGainsNothing", 2},
+    {"Dodging.ByChoosingWhoAsksGainsNothing", 1},
+    {"Dodging.ByMakingTheHonestLookCongestedGainsNothing", 1},
+    {"Flood.IsRefusedByFourWitnessesOnSlowRoutes", 1},
+    {"Flood.OfAnEmptyTownIsRefusedIfItsRegionCannotFindIt", 1},
+    {"Flood.StaysRefusedThroughCongestionAndAnEvenSplit", 1},
+    {"Founders.AreNotProvedByEmptyPlacesThatOutnumberThem", 1},
+    {"Seed/FloodsOfFounders.AreNotProvedByTheEmptyPlacesAround/0", 1},
+    {"Seed/FloodsOfFounders.AreNotProvedByTheEmptyPlacesAround/1", 1},
+    {"TorLike.FoundersDoNotOutvoteATown", 1},
+});
 
-const bool kMisnamesSomeFindings = known_bug(
-    "version-5-misnames-some-findings", {
-                                            {"Dead.AreOfflineThoughColludersReportAnswersFromThem", 1},
-                                            {"Dodging.ByAFeignedLineDoesNotKeepALiarAWitness", 2},
-                                            {"Locate.RulesOutFarCountriesForARemoteTown", 1},
-                                            {"TwoWorlds.AHostThatMostPartnersSkippedOrOneThatOnlyItsFriendsTimed", 1},
-                                        });
+const bool kMisnamesSomeFindings = known_bug("version-5-misnames-some-findings", {
+    {"Dead.AreOfflineThoughColludersReportAnswersFromThem", 1},
+    {"Dodging.ByAFeignedLineDoesNotKeepALiarAWitness", 2},
+    {"Locate.RulesOutFarCountriesForARemoteTown", 1},
+    {"TwoWorlds.AHostThatMostPartnersSkippedOrOneThatOnlyItsFriendsTimed", 1},
+});
 
-const bool kMistakesAddressFamilies = known_bug("version-5-mistakes-address-families",
-                                                {
-                                                    {"AnIpv4Town.IsNotKeptByMoversWhoChangeToIpv6", 1},
-                                                    {"AnIpv4Town.IsNotOpenedToIpv6NewcomersByDeadWitnesses", 1},
-                                                    {"Family.ThatOnlyAnEscortSharesGainsNothing", 2},
-                                                    {"Family.ThatTheHonestJustAcrossATownsBorderLackGainsNothing", 1},
-                                                    {"Memory.IsNotShedByAMoveToAnotherAddressFamily", 1},
-                                                    {"Memory.IsNotShedByAnHourWithAnotherAddressFamily", 2},
-                                                    {"SecondAddress.IsNotVouchedForByFriendsWhileTheHonestAreDown", 3},
-                                                    {"SecondAddress.ThatItsJuryPlacesIsNotWithheldOnItsTownsWord", 1},
-                                                    {"Vouching.HeedsWitnessesWhomOnlyColludersLeaveUnanswered", 1},
-                                                });
+const bool kMistakesAddressFamilies = known_bug("version-5-mistakes-address-families", {
+    {"AnIpv4Town.IsNotKeptByMoversWhoChangeToIpv6", 1},
+    {"AnIpv4Town.IsNotOpenedToIpv6NewcomersByDeadWitnesses", 1},
+    {"Family.ThatOnlyAnEscortSharesGainsNothing", 2},
+    {"Family.ThatTheHonestJustAcrossATownsBorderLackGainsNothing", 1},
+    {"Memory.IsNotShedByAMoveToAnotherAddressFamily", 1},
+    {"Memory.IsNotShedByAnHourWithAnotherAddressFamily", 2},
+    {"SecondAddress.IsNotVouchedForByFriendsWhileTheHonestAreDown", 3},
+    {"SecondAddress.ThatItsJuryPlacesIsNotWithheldOnItsTownsWord", 1},
+    {"Vouching.HeedsWitnessesWhomOnlyColludersLeaveUnanswered", 1},
+});
 
-const bool kRefusesHonestTowns =
-    known_bug("version-5-refuses-honest-towns",
-              {
-                  {"Attacks.MoversAreRefusedInTheEpochInWhichTheyMove", 1},
-                  {"BadRoutes.BetweenTwoProvidersCostNeither", 1},
-                  {"Flood.OfATownWithMoreThanCanColludeLeavesItsHonestVerified", 1},
-                  {"IllWishers.OnThreeContinentsCannotRefuseATown", 1},
-                  {"LargeCountry.KeepsACrowdWhoseRouteToAFewNeighboursIsVeryBad", 1},
-                  {"LargeCountry.ProvesItsLargestTownAgainstDissent", 1},
-                  {"LongFault.DoesNotLeaveTheTownToALiarWhoSlept", 1},
-                  {"LongFault.DoesNotLetFarLiarsKeepTheTownRefused", 4},
-                  {"LongFault.EndsThoughLiarsDisputedTheTownMeanwhile", 1},
-                  {"LongFault.OfMoversDoesNotRefuseTheirTownAfterAFaultTwoDaysLater", 1},
-                  {"LongFault.OfThreeLinesDoesNotKeepTheirTownRefusedAfterAFaultOfItsCable", 2},
-                  {"Movers.OneAloneDoesNotCostItsTownItsVerdicts", 1},
-                  {"NewAddress.HasNoVoiceUntilItIsVerified", 1},
-                  {"Outage.OfDissentersIsForgottenWithinADay", 1},
-                  {"Outage.OfMostOfATownKeepsTheLivingRefusedForADayAtMost", 1},
-                  {"Peering.ThatOneProviderLosesCostsNothingWhereTheNextTownVouches", 1},
-                  {"Renumbering.OfAllATownsWitnessesDoesNotHandItToLiars", 1},
-                  {"Renumbering.OfTheLastWitnessKeepsItsCountryAndAdmitsItsSuccessorButNoLiar", 3},
-                  {"Seed/HarmIsInProportion.ToAFewMistakenClaimsDuringACountrysFault/0", 1},
-                  {"Seed/HarmIsInProportion.ToAFewMistakenClaimsDuringACountrysFault/1", 1},
-                  {"Seed/HarmIsInProportion.ToAFewWhoLeaveARemoteTownAndDenyIt/0", 1},
-                  {"Seed/HarmIsInProportion.ToAFewWhoLeaveARemoteTownAndDenyIt/1", 1},
-                  {"Seed/SlanderWinsNothing.ThatComesFromTheSmallTownsAround/0", 1},
-                  {"Seed/SlanderWinsNothing.ThatComesFromTheSmallTownsAround/1", 1},
-                  {"Seed/SlanderWinsNothing.ThatSparesAllButALargeRegion/0", 2},
-                  {"Seed/SlanderWinsNothing.ThatSparesAllButALargeRegion/1", 2},
-                  {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/0", 2},
-                  {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/1", 2},
-                  {"Slander.ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope", 1},
-                  {"Slander.ThatSparesTheFarWorldDoesNotRefuseARegion", 1},
-                  {"SlowHour.IsForgivenThoughOneColluderGoesOnReportingIt", 2},
-                  {"SlowHour.OfItsOwnLineAdmitsNoRefusedLiar", 1},
-                  {"SlowLines.OfANeighbourDoNotUnseatALoneWitness", 1},
-                  {"Split.OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified", 1},
-              });
+const bool kRefusesHonestTowns = known_bug("version-5-refuses-honest-towns", {
+    {"Attacks.MoversAreRefusedInTheEpochInWhichTheyMove", 1},
+    {"BadRoutes.BetweenTwoProvidersCostNeither", 1},
+    {"Flood.OfATownWithMoreThanCanColludeLeavesItsHonestVerified", 1},
+    {"IllWishers.OnThreeContinentsCannotRefuseATown", 1},
+    {"LargeCountry.KeepsACrowdWhoseRouteToAFewNeighboursIsVeryBad", 1},
+    {"LargeCountry.ProvesItsLargestTownAgainstDissent", 1},
+    {"LongFault.DoesNotLeaveTheTownToALiarWhoSlept", 1},
+    {"LongFault.DoesNotLetFarLiarsKeepTheTownRefused", 4},
+    {"LongFault.EndsThoughLiarsDisputedTheTownMeanwhile", 1},
+    {"LongFault.OfMoversDoesNotRefuseTheirTownAfterAFaultTwoDaysLater", 1},
+    {"LongFault.OfThreeLinesDoesNotKeepTheirTownRefusedAfterAFaultOfItsCable", 2},
+    {"Movers.OneAloneDoesNotCostItsTownItsVerdicts", 1},
+    {"NewAddress.HasNoVoiceUntilItIsVerified", 1},
+    {"Outage.OfDissentersIsForgottenWithinADay", 1},
+    {"Outage.OfMostOfATownKeepsTheLivingRefusedForADayAtMost", 1},
+    {"Peering.ThatOneProviderLosesCostsNothingWhereTheNextTownVouches", 1},
+    {"Renumbering.OfAllATownsWitnessesDoesNotHandItToLiars", 1},
+    {"Renumbering.OfTheLastWitnessKeepsItsCountryAndAdmitsItsSuccessorButNoLiar", 3},
+    {"Seed/HarmIsInProportion.ToAFewMistakenClaimsDuringACountrysFault/0", 1},
+    {"Seed/HarmIsInProportion.ToAFewMistakenClaimsDuringACountrysFault/1", 1},
+    {"Seed/HarmIsInProportion.ToAFewWhoLeaveARemoteTownAndDenyIt/0", 1},
+    {"Seed/HarmIsInProportion.ToAFewWhoLeaveARemoteTownAndDenyIt/1", 1},
+    {"Seed/SlanderWinsNothing.ThatComesFromTheSmallTownsAround/0", 1},
+    {"Seed/SlanderWinsNothing.ThatComesFromTheSmallTownsAround/1", 1},
+    {"Seed/SlanderWinsNothing.ThatSparesAllButALargeRegion/0", 2},
+    {"Seed/SlanderWinsNothing.ThatSparesAllButALargeRegion/1", 2},
+    {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/0", 2},
+    {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/1", 2},
+    {"Slander.ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope", 1},
+    {"Slander.ThatSparesTheFarWorldDoesNotRefuseARegion", 1},
+    {"SlowHour.IsForgivenThoughOneColluderGoesOnReportingIt", 2},
+    {"SlowHour.OfItsOwnLineAdmitsNoRefusedLiar", 1},
+    {"SlowLines.OfANeighbourDoNotUnseatALoneWitness", 1},
+    {"Split.OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified", 1},
+});
 
-const bool kVerifiesAlikeWorlds =
-    known_bug("version-5-verifies-alike-worlds",
-              {
-                  {"Founders.WhoFloodAnUnwatchedTownAreRefused", 1},
-                  {"Founders.WhoFloodAnUnwatchedTownGainNothingByWaiting", 1},
-                  {"Seed/RefusalsEnd.WithinThreeEpochsOfAQuarrelAtTheLaunch/0", 1},
-                  {"TwoWorlds.ACountryWhoseCableFailsOrWhoseRelaysAllMoveAway", 1},
-                  {"TwoWorlds.AFewWhoDisputeEveryTownOrAFloodBehindThem", 1},
-                  {"TwoWorlds.ALoneTownThatIsReroutedOrOneWhoseRelaysMoveToAHub", 1},
-                  {"TwoWorlds.ASlanderedNewcomerOrAFarOneWithEscortsAllAround", 1},
-                  {"TwoWorlds.ATownOnADetourFromItsOnlyNeighbourOrFarFounders", 1},
-                  {"TwoWorlds.FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes", 1},
-                  {"TwoWorlds.FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness", 1},
-                  {"TwoWorlds.TheSurvivorsOfATownAtALaunchOrAFlood", 1},
-                  {"TwoWorlds.TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage", 1},
-                  {"TwoWorlds.TwoWhoKeepStallingATownOrTwoWhoAreLeftBehind", 1},
-              });
+const bool kVerifiesAlikeWorlds = known_bug("version-5-verifies-alike-worlds", {
+    {"Founders.WhoFloodAnUnwatchedTownAreRefused", 1},
+    {"Founders.WhoFloodAnUnwatchedTownGainNothingByWaiting", 1},
+    {"Seed/RefusalsEnd.WithinThreeEpochsOfAQuarrelAtTheLaunch/0", 1},
+    {"TwoWorlds.ACountryWhoseCableFailsOrWhoseRelaysAllMoveAway", 1},
+    {"TwoWorlds.AFewWhoDisputeEveryTownOrAFloodBehindThem", 1},
+    {"TwoWorlds.ALoneTownThatIsReroutedOrOneWhoseRelaysMoveToAHub", 1},
+    {"TwoWorlds.ASlanderedNewcomerOrAFarOneWithEscortsAllAround", 1},
+    {"TwoWorlds.ATownOnADetourFromItsOnlyNeighbourOrFarFounders", 1},
+    {"TwoWorlds.FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes", 1},
+    {"TwoWorlds.FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness", 1},
+    {"TwoWorlds.TheSurvivorsOfATownAtALaunchOrAFlood", 1},
+    {"TwoWorlds.TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage", 1},
+    {"TwoWorlds.TwoWhoKeepStallingATownOrTwoWhoAreLeftBehind", 1},
+});
 
-const bool kVerifiesMovers = known_bug(
-    "version-5-verifies-movers", {
-                                     {"Attacks.MoversFromATownWithNoHonestRelayAreRefused", 1},
-                                     {"Flood.OfLateSquattersGainsNothingByABetterHostLater", 1},
-                                     {"Memory.ExposesMoversWhoAreAsManyAsTheirWitnesses", 3},
-                                     {"Movers.AreRefusedByThreeWitnessesThoughTheyFeignAFault", 2},
-                                     {"Movers.AreRefusedThoughTheyFileNothingOrTheHonestAreFramed", 2},
-                                     {"Movers.WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad", 1},
-                                     {"Movers.WhoAreACrowdDoNotDiscreditTheWitnessesWhoReportThem", 1},
-                                     {"Patient.AFewMoversCannotHideAmongManyEscorts", 1},
-                                     {"Seed/FaultsAdmitNobody.ThatACrowdOfEscortsCausesByThinningTheHonestPairs/0", 1},
-                                     {"Seed/FaultsAdmitNobody.ThatACrowdOfEscortsCausesByThinningTheHonestPairs/1", 1},
-                                     {"Seed/FaultsAdmitNobody.ThatMoversFeignByIgnoringOutsiders/0", 1},
-                                     {"Seed/FaultsAdmitNobody.ThatMoversFeignByIgnoringOutsiders/1", 1},
-                                 });
+const bool kVerifiesMovers = known_bug("version-5-verifies-movers", {
+    {"Attacks.MoversFromATownWithNoHonestRelayAreRefused", 1},
+    {"Flood.OfLateSquattersGainsNothingByABetterHostLater", 1},
+    {"Memory.ExposesMoversWhoAreAsManyAsTheirWitnesses", 3},
+    {"Movers.AreRefusedByThreeWitnessesThoughTheyFeignAFault", 2},
+    {"Movers.AreRefusedThoughTheyFileNothingOrTheHonestAreFramed", 2},
+    {"Movers.WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad", 1},
+    {"Movers.WhoAreACrowdDoNotDiscreditTheWitnessesWhoReportThem", 1},
+    {"Patient.AFewMoversCannotHideAmongManyEscorts", 1},
+    {"Seed/FaultsAdmitNobody.ThatACrowdOfEscortsCausesByThinningTheHonestPairs/0", 1},
+    {"Seed/FaultsAdmitNobody.ThatACrowdOfEscortsCausesByThinningTheHonestPairs/1", 1},
+    {"Seed/FaultsAdmitNobody.ThatMoversFeignByIgnoringOutsiders/0", 1},
+    {"Seed/FaultsAdmitNobody.ThatMoversFeignByIgnoringOutsiders/1", 1},
+});
+// clang-format on
 
 }  // namespace
 }  // namespace known_bugs_test
