@@ -1,6 +1,6 @@
 // `rule5 schedule` and `rule5 judge` take the command line of driftway-audit's study commands.
 #include "files/whole_file.h"
-#include "lab/arena/rule5.h"
+#include "lab/arena/rules.h"
 #include "lab/commands.h"
 #include "log/report.h"
 #include "study/model_csv.h"
@@ -21,10 +21,11 @@ struct Rule5Options {
 void run_rule5(const Rule5Options& options, bool judging) {
   const Notice note = [](std::string_view message) { write_notice(fmt::format("driftway-lab: {}\n", message)); };
   const StudyRoster roster = read_study_roster(options.roster, note);
-  const auto weights = arena::read_weights(options.weights);
-  arena::Rule5 rule(*weights, options.model.empty() ? LatencyModel::built_in() : read_model(options.model));
+  const arena::RuleChoice choice{.weights = arena::read_weights(options.weights)};
+  BuiltInRule rule(arena::kRule5, {}, choice.book());
+  if (!options.model.empty()) rule.parameters.model = read_model(options.model);
   const std::filesystem::path file = options.state / "rule5";
-  if (exists(file)) rule.state = decode<arena::Rule5::State>(bytes_of(read_file(file)));
+  if (exists(file)) rule.state = decode<BuiltInRule::State>(bytes_of(read_file(file)));
   const Schedule schedule = rule.schedule(roster, parse_beacon(options.beacon));
   if (!judging) return write_output(pairs_csv(roster, schedule));
 

@@ -6,6 +6,7 @@
 #include "files/whole_file.h"
 #include "lab/cluster/process.h"
 #include "lab/verloc/verloc.h"
+#include "log/version5.h"
 
 namespace driftway::arena {
 namespace {
@@ -96,10 +97,24 @@ class ProgramRule final : public Rule {
 std::unique_ptr<Rule> RuleChoice::make() const {
   if (verloc_threshold) return std::make_unique<VerlocRule>(*verloc_threshold);
   if (!split(program, ' ').empty()) return std::make_unique<ProgramRule>(program);
-  if (version == kRule5) return std::make_unique<Rule5>(weights ? *weights : rule5::Weights::shipped());
-  if (version == kNewestRules && switch_at != 0)
-    return std::make_unique<SwitchTo5>(Epoch{switch_at}, weights ? *weights : rule5::Weights::shipped());
-  return std::make_unique<BuiltInRule>(version, switch_at == 0 ? std::nullopt : std::optional(Epoch{switch_at}));
+  return std::make_unique<BuiltInRule>(version, switch_at == 0 ? std::nullopt : std::optional(Epoch{switch_at}),
+                                       book());
+}
+
+RuleBook RuleChoice::book() const {
+  RuleBook versions = every_version();
+  if (weights) versions.versions.at(kRule5.value - 1) = fifth_rules(*weights);
+  return versions;
+}
+
+std::shared_ptr<const rule5::Weights> read_weights(const std::filesystem::path& path) {
+  if (path.empty()) return nullptr;
+  const std::string file = read_file(path);
+  try {
+    return rule5::Weights::from_file(bytes_of(file));
+  } catch (const Invalid& error) {
+    throw Invalid("{}: {}", path.string(), error.what());
+  }
 }
 
 }  // namespace driftway::arena

@@ -1,7 +1,8 @@
 // The rules that the arena can play.
 #pragma once
 
-#include "lab/arena/rule5.h"
+#include "lab/world/play.h"
+#include "rule/weights.h"
 
 namespace driftway::arena {
 
@@ -15,7 +16,10 @@ struct RuleChoice {
   std::optional<double> verloc_threshold;
   std::string program;  // A path, and any arguments that come before `schedule` or `judge`, between spaces.
 
+  RuleBook book() const;  // Its weights must outlive it.
   std::unique_ptr<Rule> make() const;
 };
+
+std::shared_ptr<const rule5::Weights> read_weights(const std::filesystem::path& path);  // Null for an empty path.
 
 }  // namespace driftway::arena

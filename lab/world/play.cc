@@ -7,34 +7,34 @@ namespace driftway {
 
 // After the first epoch, a new id or a changed claim is a newcomer.
 KeptStanding BuiltInRule::standing_of(const StudyRoster& roster, std::size_t row) const {
-  if (epoch_ == Epoch{1})
+  if (state.epoch == Epoch{1})
     return has_history_.empty() || has_history_[row] ? KeptStanding::of_founder() : KeptStanding{};
-  const auto known = std::ranges::lower_bound(ids_, roster.ids[row]);
-  if (known == ids_.end() || *known != roster.ids[row]) return {};
-  const Auditee& before = auditees_[known - ids_.begin()];
+  const auto known = std::ranges::lower_bound(state.ids, roster.ids[row]);
+  if (known == state.ids.end() || *known != roster.ids[row]) return {};
+  const Auditee& before = state.auditees[known - state.ids.begin()];
   return before.claim == roster.claims[row] ? before.standing : KeptStanding{};
 }
 
 Schedule BuiltInRule::schedule(const StudyRoster& roster, const Digest& beacon) {
-  if (epoch_ == switch_at_) version_ = kNewestRules;
+  if (state.epoch == switch_at_) version_ = std::clamp(version_ + 1, kOldestRules, kNewestRules);
   std::vector<Auditee> auditees;
   auditees.reserve(roster.ids.size());
   for (std::size_t row = 0; row < roster.ids.size(); ++row) {
     auditees.push_back({.claim = roster.claims[row], .standing = standing_of(roster, row)});
   }
-  ids_ = roster.ids;
-  auditees_ = std::move(auditees);
-  draw_ = book_.find(version_)->draw_schedule(parameters_, auditees_, beacon);
+  state.ids = roster.ids;
+  state.auditees = std::move(auditees);
+  draw_ = book_.find(version_)->draw_schedule(parameters, state.auditees, beacon);
   return draw_.schedule;
 }
 
 std::vector<Finding> BuiltInRule::judge(const StudyRoster& /*roster*/, const Schedule& /*schedule*/,
                                         const Measurements& measurements) {
-  Assessment assessment = book_.find(version_)->judge(parameters_, auditees_, draw_, measurements, epoch_);
-  for (std::size_t row = 0; assessment.complete && row < auditees_.size(); ++row) {
-    auditees_[row].standing = std::move(assessment.standings[row]);
+  Assessment assessment = book_.find(version_)->judge(parameters, state.auditees, draw_, measurements, state.epoch);
+  for (std::size_t row = 0; assessment.complete && row < state.auditees.size(); ++row) {
+    state.auditees[row].standing = std::move(assessment.standings[row]);
   }
-  epoch_ = epoch_ + 1;
+  state.epoch = state.epoch + 1;
   return std::move(assessment.findings);
 }
 

@@ -27,30 +27,36 @@ class Rule {
                                      const Measurements& measurements) = 0;
 };
 
-// A version of the rules of this build, as the log runs it. From `switch_at` on, it is the newest version.
+// A version of the rules of this build, as the log runs it. From `switch_at` on, it is the next that nodes run.
 class BuiltInRule final : public Rule {
  public:
-  explicit BuiltInRule(RuleVersion version = kNewestRules, std::optional<Epoch> switch_at = {})
-      : version_(version), switch_at_(switch_at) {}
+  // What one epoch hands to the next.
+  struct State {
+    Epoch epoch{1};
+    std::vector<std::string> ids;   // Sorted.
+    std::vector<Auditee> auditees;  // In step with the last roster.
+  };
+
+  explicit BuiltInRule(RuleVersion version = kNewestRules, std::optional<Epoch> switch_at = {},
+                       RuleBook book = every_version())
+      : book_(std::move(book)), version_(version), switch_at_(switch_at) {}
 
   void launch(const std::vector<bool>& has_history) override { has_history_ = has_history; }
   Schedule schedule(const StudyRoster& roster, const Digest& beacon) override;
   bool has_short_reports() const override { return book_.find(version_)->has_tickets; }
   std::vector<Finding> judge(const StudyRoster& roster, const Schedule& schedule,
                              const Measurements& measurements) override;
-  std::span<const Auditee> auditees() const { return auditees_; }  // In step with the last roster.
+
+  AuditParameters parameters = AuditParameters::built_in();
+  State state;
 
  private:
   KeptStanding standing_of(const StudyRoster& roster, std::size_t row) const;
 
-  const RuleBook book_ = every_version();
-  const AuditParameters parameters_ = AuditParameters::built_in();
+  const RuleBook book_;
   RuleVersion version_;
   std::optional<Epoch> switch_at_;
-  Epoch epoch_{1};
   std::vector<bool> has_history_;
-  std::vector<std::string> ids_;
-  std::vector<Auditee> auditees_;
   Draw draw_;
 };
 

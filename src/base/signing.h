@@ -30,7 +30,9 @@ enum class Purpose : std::uint8_t {
   kSuccession,
   kNonce,
   kCensus,
-  kLast = kCensus
+  kPledge,
+  kEndorsement,
+  kLast = kEndorsement
 };
 
 // Every signature covers one of these, so none can be replayed on another network, for another use or in another epoch.

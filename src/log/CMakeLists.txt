@@ -1,1 +1,1 @@
-driftway_library(log driftway_standing)
+driftway_library(log driftway_standing driftway_rule)

@@ -7,7 +7,7 @@
 
 namespace driftway {
 
-using rule4::Draw;
+using rule4::Draw;  // Every version's fits in it.
 
 struct Auditee {
   Claim claim;
@@ -15,6 +15,10 @@ struct Auditee {
   KeptStanding standing;
   KeptStanding suspended;  // What it had until the directory dropped it, if that was under a day ago.
   bool is_replaced = false;
+  // From version 5 on, these take the place of the last two.
+  bool is_expected = true;  // It counts toward a complete epoch: see expected_to_report.
+  bool is_dormant = false;  // See dormant_relays.
+  bool is_unlisted = false;
 };
 
 // Each list is by relay, and counts only if the epoch is complete.
@@ -25,8 +29,8 @@ struct Assessment {
   std::vector<Families> vouched;        // The addresses on which its claim is verified.
 };
 
-// Today's rule in that form. Standing that an older rule left is carried over when it is first read, so it may wait
-// through incomplete epochs, among the former relays or in a relaunch's genesis.
+// Version 4 in that form. Standing that an older rule left is carried over when it is first read, so it may wait
+// through incomplete epochs, among the former relays or in a genesis.
 std::vector<rule4::Subject> subjects_of(std::span<const Auditee> auditees);
 Draw draw_partners(const AuditParameters& parameters, std::span<const Auditee> auditees, const Digest& beacon);
 Assessment assess(const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,

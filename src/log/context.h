@@ -22,7 +22,8 @@ struct Network {
 
 // An epoch's state, and all that follows from it before the close. Immutable, so threads may share it.
 struct Context {
-  Context(std::shared_ptr<const Network> its_network, State its_state);  // Draws the schedule.
+  // Draws the schedule. Throws Invalid if the state names other weights than this program has for its rules.
+  Context(std::shared_ptr<const Network> its_network, State its_state);
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
 
@@ -32,6 +33,7 @@ struct Context {
   Seat leader(View view) const { return {leader_order[view.value % leader_order.size()]}; }
   bool takes_reports() const { return state.epoch != Epoch{0} && rules != nullptr; }
   bool has_tickets() const { return rules != nullptr && rules->has_tickets; }
+  bool takes_attendance() const { return state.takes_attendance(); }
   bool is_retired() const { return state.rules < kOldestRules; }
   bool has_short_tags() const { return rules != nullptr && rules->has_short_tags; }
   bool has_old_form() const { return !has_tickets(); }  // Of its block, as under versions 1 and 2 of the rules.
@@ -41,10 +43,13 @@ struct Context {
   std::shared_ptr<const Network> network;
   State state;
   Digest state_hash;
-  const Rules* rules;  // Null if this program lacks them.
-  Bitmap suspended;    // By the rules, if it knows them.
-  Bitmap replaced;  // Likewise. They are not drawn as peers, and count neither among keepers nor toward completeness.
+  const Rules* rules;             // Null if this program lacks them.
+  Bitmap suspended;               // By the rules, if it knows them.
+  Bitmap replaced;                // Likewise. They are not drawn as peers, and do not count among keepers.
   std::vector<RelayIndex> peers;  // All others.
+  Bitmap expected;                // An epoch is complete if over half of these measure.
+  Bitmap dormant;                 // This and the next are empty unless the epoch takes attendance.
+  Electorate electorate;
   Draw draw;
   const Schedule& schedule = draw.schedule;     // Has no pairs if the epoch takes no reports, or if it failed.
   std::optional<std::string> schedule_failure;  // See rule_failure_of.

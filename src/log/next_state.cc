@@ -5,19 +5,15 @@
 namespace driftway {
 namespace {
 
-// Without reading its round trips.
-RuleVersion newest_rules_in(const Part& report) {
-  Report head;
-  Reader(report.bytes).get_all(head.epoch, head.relay, head.newest_rules);
-  return head.newest_rules;
-}
+RuleVersion newest_rules_in(const Part& report) { return Report::head_of(report.bytes).newest_rules; }
 
 // `next` holds the epoch's own roster and former relays.
 void advance_roster(State& next, const Context& context, const Body& body, const Assessment& judgement,
                     const Bitmap& unlisted) {
   Roster& roster = next.roster;
   for (std::uint32_t relay = 0; judgement.complete && relay < roster.size(); ++relay) {
-    if (!context.suspended.has(relay)) roster[relay].standing = judgement.standings[relay];
+    if (!context.suspended.has(relay) || context.takes_attendance())
+      roster[relay].standing = judgement.standings[relay];
     roster[relay].standing.verified_since = judgement.standings[relay].verified_since;
   }
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
@@ -40,29 +36,42 @@ void advance_roster(State& next, const Context& context, const Body& body, const
   context.rules->expire_stated(roster, context.state.roster, next.epoch);
 }
 
+// Ids that the directory has dropped could otherwise outvote the rest.
+Bitmap voters_on_upgrades(const Context& context) {
+  if (context.takes_attendance()) return context.electorate.current;
+  Bitmap voters;
+  for (std::uint32_t relay = 0; relay < context.state.roster.size(); ++relay) {
+    if (!context.rules->draws_for_new_rules || is_steady(context.state.roster[relay])) voters.add(relay);
+  }
+  return voters;
+}
+
 Signals signals_of(const Context& context, const Body& body, const Committee& next_committee, bool complete) {
-  // Ids that the directory has dropped could otherwise outvote the rest.
-  const auto has_a_say = [&](const Relay& relay) { return !context.rules->draws_for_new_rules || is_steady(relay); };
+  const Bitmap voters = voters_on_upgrades(context);
   std::set<PublicKey> ready;
   std::size_t reports = 0;
   for (const Part& report : body[Section::kReports]) {
-    if (!has_a_say(context.state.roster[report.slot])) continue;
+    if (!voters.has(report.slot)) continue;
     ++reports;
     if (newest_rules_in(report) > context.state.rules) {
       ready.insert(context.state.roster[report.slot].entry.key);
     }
   }
   const auto seats = std::ranges::count_if(next_committee, [&](const Entry& seat) { return ready.contains(seat.key); });
+  const bool quorum_is_ready = std::cmp_greater_equal(seats, Thresholds{next_committee.size()}.quorum());
+  // The draw went by the block before. From version 5 on this one must bear it out, or that committee serves under the
+  // old rules. So relays that go back only put the switch off, and those that stay are enough for a restart.
+  const bool is_borne_out = !context.takes_attendance() || (quorum_is_ready && 4 * ready.size() >= 3 * voters.count());
   const Epoch next_epoch = context.epoch() + 1;
   return {.next_epoch = next_epoch,
           .proposed = {context.state.rules + 1, next_epoch + context.genesis().upgrade_notice_epochs},
           .complete = complete,
-          .enrolled = static_cast<std::size_t>(std::ranges::count_if(context.state.roster, has_a_say)),
+          .enrolled = voters.count(),
           .reports = reports,
           .ready = ready.size(),
-          .quorum_is_ready = std::cmp_greater_equal(seats, Thresholds{next_committee.size()}.quorum()),
+          .quorum_is_ready = quorum_is_ready,
           .term_epochs = context.genesis().term_epochs,
-          .committee_is_drawn_for_it = committee_for_new_rules(*context.network, context.state).has_value()};
+          .may_start = is_borne_out && committee_for_new_rules(*context.network, context.state).has_value()};
 }
 
 }  // namespace
@@ -82,7 +91,15 @@ State state_after(const Context& context, const Block& block, const Assessment& 
   next.upgrade =
       context.rules->upgrade_after(state.upgrade, signals_of(context, block.body, next.committee, judgement.complete));
   if (next.upgrade && next.upgrade->starts == next.epoch) next.rules = std::exchange(next.upgrade, {})->version;
+  if (next.rules == state.rules) next.weights = context.rules->weights;
   return next;
+}
+
+void add_beacon(State& next, const Context& context, const Digest& beacon) {
+  next.beacon = beacon;
+  if (!context.takes_attendance()) return;
+  const State& state = context.state;
+  next.participation = participation_of(state).after_block(state.roster, next.roster, state.epoch, beacon);
 }
 
 }  // namespace driftway

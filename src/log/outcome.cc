@@ -58,7 +58,7 @@ Ruling rule_on(const Context& context, const Block& block, Assessment judgement)
 }
 
 Outcome conclude(const Context& context, const Header& header, Ruling ruling, const Digest& beacon) {
-  ruling.next.beacon = beacon;
+  add_beacon(ruling.next, context, beacon);
   const Statement statement{
       .network = header.network,
       .epoch = header.epoch,

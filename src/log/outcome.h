@@ -13,7 +13,7 @@ namespace driftway {
 struct Ruling {
   bool complete = false;
   Bytes verdict;
-  State next;  // Lacks its beacon.
+  State next;  // Lacks its beacon and its participation.
   Digest table;
 };
 

@@ -8,6 +8,7 @@ namespace driftway {
 namespace {
 
 constexpr std::uint32_t kShortReport = 1U << 31;  // In `relay`, where no valid report of two-byte times has it.
+constexpr std::uint32_t kPledgingReport = 1U << 30;
 
 // The units that each byte stands for: 32 even steps, then 32 to each doubling, and at last 16.
 constexpr std::array<std::uint16_t, 256> kScale = [] {
@@ -35,12 +36,22 @@ RoundTrip time_of(std::uint8_t byte, bool is_ipv4_only) {
   return is_ipv4_only ? RoundTrip::over_ipv4_only(time.time()) : time;
 }
 
+Report read_report_head(Reader& reader) {
+  Report report;
+  reader.get_all(report.epoch, report.relay, report.newest_rules);
+  report.is_short = (report.relay.value & kShortReport) != 0;
+  report.pledges = (report.relay.value & kPledgingReport) != 0;
+  report.relay.value &= ~(kShortReport | kPledgingReport);
+  return report;
+}
+
 }  // namespace
 
 RoundTrip in_one_byte(RoundTrip exact) { return time_of(byte_of(exact), exact.is_ipv4_only()); }
 
 void Report::write(Writer& writer) const {
-  if (!is_short) return writer.put_all(epoch, relay, newest_rules, round_trips);
+  writer.put_all(epoch, relay.value | (is_short ? kShortReport : 0) | (pledges ? kPledgingReport : 0), newest_rules);
+  if (!is_short) return writer.put(round_trips);
   Bytes bytes;
   Bitmap ipv4_only;
   for (const RoundTrip exact : round_trips) {
@@ -48,18 +59,20 @@ void Report::write(Writer& writer) const {
     if (rounded.is_ipv4_only()) ipv4_only.add(bytes.size());
     bytes.push_back(byte_of(rounded));
   }
-  writer.put_all(epoch, relay.value | kShortReport, newest_rules, bytes, ipv4_only);
+  writer.put_all(bytes, ipv4_only);
+}
+
+Report Report::head_of(ByteView encoded) {
+  Reader reader(encoded);
+  return read_report_head(reader);
 }
 
 Report Report::read(Reader& reader) {
-  Report report;
-  reader.get_all(report.epoch, report.relay, report.newest_rules);
-  report.is_short = report.relay.value >= kShortReport;
+  Report report = read_report_head(reader);
   if (!report.is_short) {
     reader.get_all(report.round_trips);
     return report;
   }
-  report.relay.value -= kShortReport;
   const ByteView bytes = reader.raw(reader.count());
   const auto ipv4_only = reader.get<Bitmap>();
   require(ipv4_only.bound() <= bytes.size(), "the report marks a round trip that it does not have");

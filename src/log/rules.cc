@@ -1,5 +1,7 @@
 #include "log/rules.h"
 
+#include "log/version5.h"
+
 namespace driftway {
 
 RuleBook RuleBook::released() {
@@ -11,6 +13,8 @@ RuleBook RuleBook::released() {
        .draw_committee = [](const Roster& roster, Epoch epoch, std::uint32_t seats,
                             const Digest& beacon) { return draw_committee_under({4}, roster, epoch, seats, beacon); },
        .ignores_replaced_relays = true});
+  static const Digest kShipped = rule5::Weights::name_of(rule5::Weights::shipped_file());
+  book.versions.push_back(fifth_rules(rule5::Weights::shipped(), kShipped));
   return book;
 }
 

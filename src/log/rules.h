@@ -17,7 +17,7 @@ struct Rules {
   std::function<decltype(draw_partners)> draw_schedule;
   std::function<decltype(assess)> judge;
   std::function<decltype(explain_assessment)> explain;  // May be empty: no verdict depends on it.
-  decltype(&driftway::draw_committee) draw_committee = driftway::draw_committee;
+  decltype(&driftway::draw_committee) draw_committee = driftway::draw_committee;  // Up to version 4.
   bool draws_for_new_rules = true;  // They then start only with a term, and draw_committee_that_knows seats it.
   ChangeRules changes{};
   decltype(&driftway::expire_stated) expire_stated = driftway::expire_stated;
@@ -26,6 +26,9 @@ struct Rules {
   bool ignores_replaced_relays = false;  // From version 4 on: see Context::replaced.
   bool has_short_tags =
       false;  // Only version 3 names a change by 8 bytes, among which its sender can find a collision.
+  // From version 5 on: the name of the rule's weights, which each state records. A refit is the next version, with the
+  // same code and another file. So it takes the usual notice, and the log can name only what a release ships.
+  Digest weights{};
 };
 
 // Nodes run no version before this one. Those are *retired*: only driftway-audit-past links them, from frozen/.

@@ -2,6 +2,8 @@
 
 #include "log/genesis.h"
 #include "log/rules.h"
+#include "roster/attendance.h"
+#include "roster/electorate.h"
 
 namespace driftway {
 
@@ -20,6 +22,13 @@ struct State {
   Roster roster;
   FormerRelays former;
   std::vector<Ticket> tickets;  // By slot.
+  // From version 5 on. A switch's first state lacks these, since version 4 seals it: so read participation_of.
+  std::optional<Participation> participation;
+  Digest weights;  // The Rules::weights that judged the last block. Zero if these rules have yet to judge one.
+
+  bool takes_attendance() const { return rules >= kFirstRulesWithAttendance; }
+  // A state with `participation` has the hash of its Electorate near its front, so that its first run proves that.
+  static std::optional<Digest> electorate_hash_in(ByteView encoded);
 
   // Versions 1 and 2 of the rules seal states in an older form, and so the first state of version 3 has it too. It
   // lacks the tickets. The top bit of the encoded `rules` tells the forms apart.
@@ -44,5 +53,9 @@ struct StateIndex {
 };
 
 State first_state(const Genesis& genesis);
+
+// Both need a state that takes attendance.
+Participation participation_of(const State& state);
+Electorate electorate_of(const State& state);
 
 }  // namespace driftway

@@ -26,7 +26,7 @@ struct Verdict {
   bool complete = false;  // If not, both columns are empty.
   WallTime closed_at;
   std::uint32_t enrolled = 0;        // The bound on colluders holds for these, and not for the rest of the directory.
-  std::uint32_t directory_size = 0;  // The whole network's relays: the median of what the members' directories say.
+  std::uint32_t directory_size = 0;  // The whole network's relays: the median of the members' lists. 0 if not stated.
   bool has_diagnostics = true;       // A table has none: no finding has a score or an estimate.
   // Two columns in step, sorted by id.
   std::vector<Audited> relays;

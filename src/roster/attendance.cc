@@ -13,14 +13,22 @@ constexpr std::uint32_t kPlacesForEachThatQualifies = 512;
 
 bool may_have_a_place(const Attendance& attendance) { return attendance.is_qualified || attendance.credit > 0; }
 
-enum class ClaimToAPlace : std::uint8_t { kNone, kWasSteady, kNewcomer, kQualified };
+enum class ClaimToAPlace : std::uint8_t { kNone, kNotYetSteady, kWasSteady, kNewcomer, kQualified };
 
 // Those that were steady are not ranked by their reports, or colluders' dropped ids would come before honest dead ones.
 std::pair<ClaimToAPlace, std::optional<Epoch>> claim_of(const Relay& relay, const Attendance& attendance) {
   using enum ClaimToAPlace;
   if (!may_have_a_place(attendance)) return {kNone, std::nullopt};
   if (is_steady(relay)) return {attendance.is_qualified ? kQualified : kNewcomer, relay.last_report};
-  return {was_steady(relay) ? kWasSteady : kNone, std::nullopt};
+  if (was_steady(relay)) return {kWasSteady, std::nullopt};
+  return {is_listed(relay) ? kNotYetSteady : kNone, std::nullopt};
+}
+
+Participation first_participation(const Roster& roster, std::vector<Attendance> attendance, const Digest& beacon) {
+  const Roll roll{roster, attendance};
+  const std::uint32_t places = places_after_close(0, roll);
+  const Bitmap chosen = regulars(roll, places, beacon);
+  return {std::move(attendance), chosen, chosen, places};
 }
 
 }  // namespace
@@ -53,11 +61,12 @@ std::uint32_t places_after_close(std::uint32_t places, const Roll& roll) {
 }
 
 Bitmap regulars(const Roll& roll, std::uint32_t places, const Digest& beacon) {
-  const auto claim = [&](std::uint32_t relay) { return claim_of(roll.roster[relay], roll.attendance[relay]); };
+  std::vector<std::pair<ClaimToAPlace, std::optional<Epoch>>> claims(roll.roster.size());
+  std::ranges::transform(roll.roster, roll.attendance, claims.begin(), claim_of);
   std::vector<std::uint32_t> ranked = Random(beacon, "regulars").permutation(roll.roster.size());
-  std::ranges::stable_sort(ranked, std::greater{}, claim);
+  std::ranges::stable_sort(ranked, std::greater{}, [&](std::uint32_t relay) { return claims[relay]; });
   Bitmap chosen;
-  for (const std::uint32_t relay : std::span(ranked).first(places)) chosen.add(relay);
+  for (const std::uint32_t relay : std::views::take(ranked, places)) chosen.add(relay);
   return chosen;
 }
 
@@ -67,6 +76,45 @@ Bitmap expected_to_report(const Roll& roll, const Bitmap& regulars) {
     if (roll.attendance[relay].credit > 0 && is_steady(roll.roster[relay])) expected.add(relay);
   }
   return expected;
+}
+
+Bitmap dormant_relays(const Roll& roll) {
+  constexpr std::uint8_t kEpochsToShowLife = 2;
+  Bitmap dormant;
+  for (std::uint32_t relay = 0; relay < roll.roster.size(); ++relay) {
+    if (roll.attendance[relay].credit == 0 && roll.roster[relay].closes > kEpochsToShowLife) dormant.add(relay);
+  }
+  return dormant;
+}
+
+Participation Participation::of_founders(const Roster& founders) {
+  return first_participation(founders, std::vector(founders.size(), Attendance::of_founder()), {});
+}
+
+Participation Participation::at_switch(const Roster& roster, Epoch epoch, const Digest& beacon) {
+  std::vector<Attendance> first(roster.size());
+  std::ranges::transform(roster, first.begin(), [&](const Relay& relay) -> Attendance {
+    if (relay.last_report && was_steady(relay)) return Attendance::of_founder();
+    return {.credit = relay.last_report == epoch - 1 ? std::uint16_t{1} : std::uint16_t{0}};
+  });
+  return first_participation(roster, std::move(first), beacon);
+}
+
+Participation Participation::after_block(const Roster& before, const Roster& after, Epoch closed,
+                                         const Digest& beacon) const {
+  Participation next{.attendance = std::vector<Attendance>(after.size()), .former_places = places()};
+  Bitmap reported;
+  for (std::uint32_t relay = 0, was = 0; relay < after.size(); ++relay) {
+    while (was < before.size() && before[was].id() < after[relay].id()) ++was;
+    if (was == before.size() || before[was].id() != after[relay].id()) continue;
+    next.attendance[relay] = attendance[was];
+    if (after[relay].last_report == closed) reported.add(relay);
+    if (regulars.has(was) && before[was].entry.key == after[relay].entry.key) next.former_regulars.add(relay);
+  }
+  next.attendance = attendance_after_close(std::move(next.attendance), reported, places(), beacon);
+  const Roll roll{after, next.attendance};
+  next.regulars = driftway::regulars(roll, places_after_close(places(), roll), beacon);
+  return next;
 }
 
 }  // namespace driftway

@@ -1,5 +1,5 @@
 // Who takes part. The directory may list a relay for years after its node has stopped, so version 5 of the rules draws
-// committees from the *regulars*, and judges completeness by them. No network runs that version yet.
+// committees from the *regulars*, and judges completeness by them.
 //
 // A relay qualifies by days of saved reports. The network has a number of *places*: as many as the qualified relays
 // that ever took part at once. The regulars are the qualified relays that reported last, one for each place.
@@ -27,6 +27,7 @@ struct Attendance {
   bool is_qualified = false;  // For as long as its id is enrolled.
 
   static Attendance of_founder() { return {kCreditToQualify, true}; }
+  bool operator==(const Attendance&) const = default;
 };
 
 // What these functions read of a state.
@@ -49,5 +50,26 @@ Bitmap regulars(const Roll& roll, std::uint32_t places, const Digest& beacon);
 // An epoch is complete if over half of these measured. Beside the regulars they are the newcomers who still have
 // credit, since those may be witnesses, and colluders must not be left with a third of them by an outage.
 Bitmap expected_to_report(const Roll& roll, const Bitmap& regulars);
+
+// Those without credit, but for the newest, who have had no time to earn any. One saved report wakes a relay.
+Bitmap dormant_relays(const Roll& roll);
+
+// What a state keeps of all this.
+struct Participation {
+  std::vector<Attendance> attendance;  // By relay.
+  Bitmap regulars;                     // One for each place.
+  Bitmap former_regulars;              // The last epoch's, less those that have left or changed their keys.
+  std::uint32_t former_places = 0;
+
+  static Participation of_founders(const Roster& founders);
+  // For the first state of version 5. Each relay that was steady and has ever reported counts as a founder, so that an
+  // outage at the switch takes no place away.
+  static Participation at_switch(const Roster& roster, Epoch epoch, const Digest& beacon);
+
+  std::uint32_t places() const { return static_cast<std::uint32_t>(regulars.count()); }
+  // `before` is this one's roster. The block of `closed` has made `after` of it, and has opened `beacon`.
+  Participation after_block(const Roster& before, const Roster& after, Epoch closed, const Digest& beacon) const;
+  bool operator==(const Participation&) const = default;
+};
 
 }  // namespace driftway

@@ -110,6 +110,16 @@ std::vector<const Relay*> pool_among(const Bitmap& regulars, const Roster& roste
   return pool_of(relays, epoch, three_quarters_of(relays.size()), beacon);
 }
 
+std::vector<const Relay*> pool_that_knows(RuleVersion version, const Bitmap& regulars, const Roster& roster,
+                                          Epoch epoch, const Digest& beacon) {
+  std::vector<const Relay*> pool = pool_among(regulars, roster, epoch, beacon);
+  std::erase_if(pool, [&](const Relay* relay) {
+    return relay->last_signal < version || rank_of(*relay, epoch).first != Fitness::kFit;
+  });
+  if (pool.size() < three_quarters_of(regulars.count())) pool.clear();
+  return pool;
+}
+
 bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats) {
   constexpr int kBearablePercent = 10;  // Of a least pool, of which silent colluders may be a fifth.
   constexpr int kClearlyMorePercent = 5;

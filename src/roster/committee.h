@@ -45,12 +45,17 @@ std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Ro
 
 std::size_t least_pool(const Roster& roster);  // The three quarters above.
 
-// For version 5: the regulars (attendance.h) that were listed and reported at the last close, topped up to three
+// From version 5 on: the regulars (attendance.h) that were listed and reported at the last close, topped up to three
 // quarters of them. A small network then leaves seats out, rather than give them to the dead.
 std::vector<const Relay*> pool_among(const Bitmap& regulars, const Roster& roster, Epoch epoch, const Digest& beacon);
 
-// Whether that draw would have more dead relays than is bearable, and clearly more than draw_committee's. A relay's
-// signal outlives it.
+// Those of that pool that signalled `version` at the last close. Empty if they are under three quarters of the
+// regulars.
+std::vector<const Relay*> pool_that_knows(RuleVersion version, const Bitmap& regulars, const Roster& roster,
+                                          Epoch epoch, const Digest& beacon);
+
+// Whether draw_committee_that_knows would have more dead relays than is bearable, and clearly more than
+// draw_committee's. A relay's signal outlives it.
 bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats);
 
 }  // namespace driftway

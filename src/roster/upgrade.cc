@@ -12,7 +12,7 @@ constexpr std::size_t kBackingPercent = 80;
 }  // namespace
 
 std::optional<Upgrade> upgrade_after(const std::optional<Upgrade>& pending, const Signals& signals) {
-  if (signals.committee_is_drawn_for_it) return pending;
+  if (signals.may_start) return pending;
   const auto with_a_term = [&](Epoch earliest) {
     return Upgrade{signals.proposed.version,
                    {(earliest.value + signals.term_epochs - 1) / signals.term_epochs * signals.term_epochs}};

@@ -8,7 +8,8 @@
 namespace driftway {
 
 using RuleVersion = Number<struct RuleVersionTag, std::uint16_t>;
-inline constexpr RuleVersion kNewestRules{4};
+inline constexpr RuleVersion kNewestRules{5};
+inline constexpr RuleVersion kFirstRulesWithAttendance{5};
 
 struct Upgrade {
   RuleVersion version;
@@ -25,7 +26,7 @@ struct Signals {
   std::size_t ready = 0;         // The reports whose nodes know the next version.
   bool quorum_is_ready = false;  // Those reports' relays hold a quorum of the next epoch's seats.
   std::uint32_t term_epochs = 1;
-  bool committee_is_drawn_for_it = false;  // The next epoch's, by draw_committee_that_knows.
+  bool may_start = false;  // The next epoch's committee is drawn for it, and the rules find that safe.
 };
 
 // The upgrade that is pending after the block. It takes effect if it starts with the next epoch.

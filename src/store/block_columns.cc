@@ -100,7 +100,7 @@ Bytes block_to_columns(ByteView encoded_block) {
   Columns columns{.without_reports = decode<Block>(encoded_block)};
   for (const Part& part : std::exchange(columns.without_reports.body[Section::kReports], {})) {
     const auto [report, signature] = decode<Signed<Report>>(part.bytes);
-    require(!report.is_short, "one-byte round trips gain little from columns");
+    require(!report.is_short && !report.pledges, "these columns hold only reports of the oldest form");
     require(report.round_trips.size() <= UINT8_MAX, "a report is too long");
     columns.rows.push_back({part.slot, report.epoch, report.relay, report.newest_rules,
                             static_cast<std::uint8_t>(report.round_trips.size())});

@@ -1,6 +1,5 @@
 // Newcomers whose nodes stop, while the directory goes on listing them.
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace newcomers_test {
@@ -61,7 +60,7 @@ TEST(DeadRelays, ThatStayListedGetNoSeats) {
     scene.faults.kill(scene.node(host), kUntilHealed);
   }
   scene.run_epochs(6);
-  KNOWN_BUG("dead-relays-pile-up", scene.state().committee.size() == 4);
+  EXPECT_EQ(scene.state().committee.size(), 4);
 }
 
 }  // namespace

@@ -314,7 +314,7 @@ TEST(Plot, AtALaunchThoseWhoTakePartHaveNoStanding) {
   BuiltInRule rule;
   play(plot, rule, Epoch{1}, [&](const Round& round) {
     Proportion witnesses;
-    for (std::uint32_t relay = 0; const Auditee& subject : rule.auditees()) {
+    for (std::uint32_t relay = 0; const Auditee& subject : rule.state.auditees) {
       if (round.scenario.cast[relay++].colludes) {
         EXPECT_FALSE(subject.standing.witness);
       } else {

@@ -31,8 +31,8 @@ TEST(Outcome, AnIncompleteEpochKeepsItsReportsAndCostsNoStanding) {
   }
 }
 
-TEST(Outcome, ARelayThatIsUnlistedIsNoWitnessUntilItIsListedAgain) {
-  Chain chain(small_genesis(20, 4));
+TEST(Outcome, UnderVersion4ARelayThatIsUnlistedIsNoWitnessAndKeepsItsStanding) {
+  Chain chain(small_genesis(20, 4, {4}));
   const auto is_witness = [&] { return chain.context->subjects()[0].standing.witness; };
   const auto close_unlisted = [&] {
     chain.close(chain.body([](std::uint32_t /*seat*/, List& list) { list.listed.remove(0); }));

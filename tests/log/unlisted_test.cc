@@ -18,7 +18,7 @@ void close_without(Chain& chain, const std::function<bool(std::uint32_t)>& is_un
 std::ptrdiff_t witnesses_among_first(const Chain& chain, std::size_t relays) {
   const std::vector<Auditee> subjects = chain.context->subjects();
   return std::ranges::count_if(std::span(subjects).first(relays),
-                               [](const Auditee& each) { return each.standing.witness; });
+                               [](const Auditee& each) { return each.standing.witness && !each.is_unlisted; });
 }
 
 TEST(Unlisted, AnOperatorThatLeavesOutEachIdAtOneCloseInFiveHasNoMoreWitnessesThanListings) {

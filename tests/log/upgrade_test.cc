@@ -58,7 +58,7 @@ TEST(Upgrade, ANewNetworkStartsOnTheNewestRulesAndNoGenesisOnLaterOnes) {
 }
 
 TEST(Upgrade, StartsAfterNoticeOnceFourFifthsOfTheReportsKnowIt) {
-  for (const RuleVersion from : {kFirst, kSecond, kNewestRules}) {
+  for (const RuleVersion from : {kFirst, kSecond, RuleVersion{4}, kNewestRules}) {
     Upgrading network(from);
     EXPECT_FALSE(network.close(15).upgrade);
     EXPECT_EQ(network.close(16).upgrade.value().starts, Epoch{5});
@@ -115,10 +115,32 @@ TEST(Upgrade, IsNotDecidedByTheFewWhoReportInAPartition) {
 }
 
 TEST(Upgrade, IsNotVetoedByIdsThatTheDirectoryHasDropped) {
-  Upgrading network(kNewestRules);
+  Upgrading network({4});
   network.listed = 14;
   for (int epoch = 0; epoch < 2; ++epoch) ASSERT_FALSE(network.close(12).upgrade);
   EXPECT_TRUE(network.close(12).upgrade);
+}
+
+// They keep their places for a day, in case it is the directory that is wrong.
+TEST(Upgrade, FromVersion5IsVetoedByDroppedIdsForADayAtMost) {
+  Upgrading network({5});
+  network.listed = 14;
+  for (int epoch = 0; epoch < kUnlistedEpochsUntilEviction; ++epoch) ASSERT_FALSE(network.close(12).upgrade) << epoch;
+  EXPECT_TRUE(network.close(12, 14).upgrade);
+}
+
+// The draw has seated those that had signalled. That committee then serves under the old rules.
+TEST(Upgrade, FromVersion5IsOnlyPutOffByRelaysThatGoBackAfterTheDraw) {
+  for (const RuleVersion from : {RuleVersion{4}, RuleVersion{5}}) {
+    Upgrading network(from, kRelays);
+    for (int epoch = 1; epoch < 4; ++epoch) network.close(kRelays);
+    const State next = network.close(12);
+    EXPECT_EQ(next.rules, RuleVersion{5});  // Version 4 cannot take its draw back.
+    if (from == RuleVersion{4}) continue;
+    EXPECT_EQ(next.upgrade.value().starts, Epoch{10});
+    for (int epoch = 5; epoch < 9; ++epoch) network.close(kRelays);
+    EXPECT_EQ(network.close(kRelays).rules, from + 1);
+  }
 }
 
 TEST(Upgrade, LeadsOutOfRulesThatAlwaysFail) {
@@ -165,7 +187,8 @@ bool waits_for_the_living(RuleVersion from) {
 }
 
 TEST(Upgrade, SeatsNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment) {
-  EXPECT_TRUE(waits_for_the_living(kNewestRules));
+  EXPECT_TRUE(waits_for_the_living({5}));
+  EXPECT_TRUE(waits_for_the_living({4}));
   EXPECT_FALSE(waits_for_the_living({3}));  // That draw is frozen.
 }
 

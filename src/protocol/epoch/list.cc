@@ -13,7 +13,7 @@ bool previous_was_late(const Context& context, const Archive& archive) {
   return seal && sealed_at && *sealed_at - seal->statement.closed_at > context.genesis().deadline;
 }
 
-// A relay that stays listed counts toward a complete epoch, and after 11 closes can be drawn for a seat. So a member
+// Under version 4, a listed relay counts toward a complete epoch, and after 11 closes can get a seat. So a member
 // does not vouch for one that has fallen silent before then, and the log evicts it. It enrols again when it returns.
 // The steady are never left out for silence, or an outage could leave the roster to the colluders.
 Bitmap silent_newcomers(const Context& context, const Pool& pool) {
@@ -36,12 +36,13 @@ Bitmap silent_newcomers(const Context& context, const Pool& pool) {
 List make_list(const Context& context, const LocalState& local, const Pool& pool, WallTime now) {
   const Directory& directory = *local.directory;
   const Roster& roster = context.state.roster;
+  const bool states_size = directory.network_size != 0 || !context.takes_attendance();
   List list{.time = now,
             .reports = pool.held({Kind::kReport}),
-            .directory_size = directory.relays_in_network(),
+            .directory_size = states_size ? directory.relays_in_network() : 0,
             .previous_was_late = previous_was_late(context, local.archive),
             .nonces = pool.held({Kind::kNonce})};
-  const Bitmap silent = silent_newcomers(context, pool);
+  const Bitmap silent = context.takes_attendance() ? Bitmap{} : silent_newcomers(context, pool);
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
     if (directory.lists(roster[relay].entry) && !silent.has(relay)) list.listed.add(relay);
   }
