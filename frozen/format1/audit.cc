@@ -127,17 +127,6 @@ StoredEpoch load_epoch(const Archive& archive, Epoch epoch) {
   return stored;
 }
 
-std::vector<Write> writes_of(Generation generation, const StoredEpoch& stored) {
-  const Epoch filed = filed_under(generation, stored.seal.statement.epoch);
-  const auto& [body, openings] = stored.contents.value();
-  std::vector<Write> writes{
-      write_of(Table::kDecision, filed, stored.decision), write_of(Table::kSeal, filed, stored.seal),
-      write_of(Table::kBlock, filed, Block{stored.decision.header, body}), write_of(Table::kOpenings, filed, openings)};
-  if (stored.state) writes.push_back({key_of_filed(Table::kState, filed), encode(*stored.state)});
-  if (stored.verdict) writes.push_back({{Table::kVerdict, filed}, stored.verdict});
-  return writes;
-}
-
 Export export_of(const Network& network, const Archive& archive, Epoch epoch) {
   StoredEpoch stored = load_epoch(archive, epoch);
   return {.network = network.id,

@@ -5,7 +5,6 @@
 #include <functional>
 
 #include "frozen/format1/network.h"
-#include "log/earlier_logs.h"
 #include "log/term.h"
 
 namespace driftway::format1 {
@@ -54,8 +53,5 @@ CheckedEpoch check_epoch(const Network& network, const CommitteeKeys& committee,
 // Unchecked. Throws Error if the archive has not sealed the epoch.
 Export export_of(const Network& network, const Archive& archive, Epoch epoch);
 StoredEpoch load_epoch(const Archive& archive, Epoch epoch);
-
-// Files one that has its block among a node's earlier logs.
-std::vector<Write> writes_of(Generation generation, const StoredEpoch& stored);
 
 }  // namespace driftway::format1

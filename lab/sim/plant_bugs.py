@@ -166,7 +166,6 @@ BUGS_FOR_SCENARIOS = [
         "hold_tickets(local_, outbox_, first_tickets);",
         "",
     ),
-    Bug("relaunch-ignores-tickets", "protocol/moved_keys.cc", "lost.push_back(key);", ";"),
     Bug("unknown-key-is-trusted", NODE, "head.hosted ? local_.may_vote_for(key) :", "head.hosted ? true :"),
 ]
 

@@ -31,7 +31,7 @@ Epoch Call::epoch() const {
   const std::string_view name = text("epoch");
   if (name != "latest" && name != "held") {
     const Epoch numbered{number("epoch")};
-    if (generation_of(numbered) != 0) missing(numbered, "log");  // The store has an earlier network's there.
+    if (is_of_earlier_log(numbered)) missing(numbered, "log");  // The store has an earlier network's there.
     return numbered;
   }
   if (name == "latest" && !view.caught_up)

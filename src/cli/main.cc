@@ -16,8 +16,6 @@ void add_commands(CLI::App& program) {
   add_log_commands(program);
   add_watch_command(program);
   add_preview_command(program);
-  add_relaunch_command(program);
-  add_inherit_command(program);
   add_history_command(program);
   add_fetch_command(program);
   add_checkpoint_command(program);

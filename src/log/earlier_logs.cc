@@ -3,8 +3,9 @@
 namespace driftway {
 
 std::optional<Bytes> EarlierLog::get(const Key& key) const {
-  if (generation_of(key.epoch) != 0) return std::nullopt;
-  return all_.get(key_of_filed(key.table, filed_under(generation_, key.epoch)));
+  if (is_of_earlier_log(key.epoch)) return std::nullopt;
+  const Table table = key.table == Table::kState ? Table::kEarlierState : key.table;
+  return all_->get({table, key.epoch + generation_ * kEpochsAGeneration});
 }
 
 }  // namespace driftway

@@ -2,7 +2,7 @@
 // format: one with a `seal`, a `successor` and a `check`.
 #pragma once
 
-#include "log/earlier_logs.h"
+#include "log/archive.h"
 
 namespace driftway {
 
@@ -29,17 +29,6 @@ struct Term {
     committee = proven_successor;
   }
 };
-
-// Returns the writes that file them under that generation. Throws Invalid.
-template <typename AnyHandover>
-std::vector<Write> follow_handovers(Term& term, Generation generation, const std::vector<AnyHandover>& handovers) {
-  std::vector<Write> writes;
-  for (const AnyHandover& handover : handovers) {
-    term.hand_over(handover);
-    std::ranges::move(writes_of_handover(generation, handover), std::back_inserter(writes));
-  }
-  return writes;
-}
 
 // Unchecked. Those from the term of `from` to that of `to`, as far as the archive has them.
 template <typename AnyHandover>

@@ -5,7 +5,6 @@
 #include "base/random.h"
 #include "config/node_files.h"
 #include "log/memory_archive.h"
-#include "node/folder_owners.h"
 #include "protocol/resumption.h"
 
 namespace driftway {
@@ -80,8 +79,7 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   }
   if (!existed && origin != Origin::kNew && origin != Origin::kRecovered) {
     throw Error(
-        "{} holds no store. If this node's keys have never run on this genesis, as after a relaunch, start it once "
-        "with --new. "
+        "{} holds no store. If this node's keys have never run on this genesis, start it once with --new. "
         "If they have, or you are not sure, use --recover: the node then catches up before it votes again",
         folder.string());
   }
@@ -124,17 +122,9 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
 
 std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network& network,
                                         std::optional<Origin> origin) {
-  std::vector<SecretKey> secrets;
   std::set<PublicKey> keys;
-  for (const RelayConfig& relay : config.relays)
-    keys.insert(secrets.emplace_back(read_key_file(relay.key_file)).public_key());
-  std::unique_ptr<Store> store = open_data_folder(config.data, network, origin, keys);
-  try {
-    sign_folder(config.data, network.id, secrets);
-  } catch (const Error& cause) {  // The flag is used up by now, and the node can do without.
-    spdlog::warn("this folder may count for none of its keys in a relaunch: {}", cause.what());
-  }
-  return store;
+  for (const RelayConfig& relay : config.relays) keys.insert(read_key_file(relay.key_file).public_key());
+  return open_data_folder(config.data, network, origin, keys);
 }
 
 }  // namespace driftway

@@ -36,9 +36,8 @@ class Node final : public Protocol {
         context_(load_context(network, archive, local_.head.epoch)),
         outbox_(Timeouts(network->genesis.epoch_length), entropy),
         peers_(outbox_, local_.settings, context_),
-        retention_(local_, outbox_, peers_, {0, network->id}),
-        inheritance_(local_, outbox_, peers_),
-        sync_server_(local_, outbox_, peers_, retention_.holdings(), inheritance_),
+        retention_(local_, outbox_, peers_),
+        sync_server_(local_, outbox_, peers_, retention_.holdings()),
         catch_up_(local_, outbox_, peers_, retention_) {
     peers_.set_directory(local_.directory);
   }
@@ -83,7 +82,6 @@ class Node final : public Protocol {
   Outbox outbox_;
   Peers peers_;
   Retention retention_;
-  Inheritance inheritance_;
   SyncServer sync_server_;
   CatchUp catch_up_;
   std::optional<OpenEpoch> open_;
@@ -105,8 +103,6 @@ void Node::handle(const Received& received) {
   peers_.on_behalf_of(link, [&] {
     const auto message = decode<Message>(received.message);
     if (!peers_.on_message(link, message)) return;
-    inheritance_.on_message(link, message);
-    if (inheritance_.is_about_earlier_log(message)) return;
     sync_server_.on_message(link, message, *open_);
     open_->on_message(link, message);
     catch_up_.on_message(link, message);
@@ -173,8 +169,7 @@ void Node::enter(std::shared_ptr<const Context> context) {
   hold_to_checkpoint(local_, *context_, outbox_);
   keep_named_tickets(local_, outbox_, context_->state);
   peers_.enter(context_);
-  retention_.enter(*context_, inheritance_.epochs(), context_->epoch());
-  inheritance_.enter(*context_);
+  retention_.enter(*context_);
   open_.emplace(local_, outbox_, peers_, context_);
   catch_up_.on_new_epoch();
   closed_at_.reset();
@@ -227,11 +222,9 @@ void Node::repair() {
   if (is_stalled && outbox_.due(asked_at_ + timeouts.epoch)) {
     asked_at_ = outbox_.now.steady;
     retention_.forget_answers();
-    inheritance_.forget_answers();
   }
   const bool has_time = is_stalled || (local_.caught_up_at && !closed_at_);
   if (has_time || (local_.caught_up_at && !catch_up_.knows_latest())) catch_up_.fill_in_old_epochs();
-  if (has_time) inheritance_.advance();
 }
 
 NodeView Node::view() const {
@@ -252,7 +245,7 @@ NodeView Node::view() const {
                 .counters = outbox_.counters,
                 .context = context_};
   if (open_) open_->describe(view);
-  if (const std::size_t epochs = retention_.to_hand_over().size() + inheritance_.epochs_to_hand_over(); epochs != 0) {
+  if (const std::size_t epochs = retention_.to_hand_over().size(); epochs != 0) {
     for (auto& [key, reason] : view.leaving) {
       if (reason.empty()) reason = fmt::format("too few other nodes have said that they hold {} of its epochs", epochs);
     }

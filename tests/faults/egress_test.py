@@ -223,13 +223,11 @@ class EgressTest(NetworkTest):
         need(lambda: first.latest() >= 1, "a verdict")
         for each in (first, *others):
             each.stop()
-        relaunch = ["relaunch", "--genesis", self.genesis, "--data", *(each.data for each in (first, *others))]
-        relaunch += ["--directory", first.folder / "directory.csv"]
-        for words in (["doctor", "--config", first.config], relaunch):
-            done, dialled = self.watched(PROGRAM, *words, all_proxy=SOCKS)
-            self.assertEqual(dialled, set(), words)
-            self.assertIn("would go around the proxy that all_proxy names", done.stdout + done.stderr)
-            self.assertTrue(self.watched(PROGRAM, *words, all_proxy=SOCKS, no_proxy="*")[1])
+        words = ["doctor", "--config", first.config]
+        done, dialled = self.watched(PROGRAM, *words, all_proxy=SOCKS)
+        self.assertEqual(dialled, set())
+        self.assertIn("would go around the proxy that all_proxy names", done.stdout + done.stderr)
+        self.assertTrue(self.watched(PROGRAM, *words, all_proxy=SOCKS, no_proxy="*")[1])
 
     def test_the_directory_is_downloaded_through_the_proxy(self):
         node, edition, key = self.machine(), self.folder / "edition.csv", self.folder / "directory.key"

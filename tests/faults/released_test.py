@@ -259,6 +259,33 @@ class UpgradedTest(Released):
         self.check_history()
 
 
+class RelaunchedTest(Released):
+    """Release 0.4.0 relaunched it twice, and copied the earlier logs into each store."""
+
+    fixture = "relaunched.tar.xz"
+
+    def check_every_log(self):
+        for name in ("first", "second", "third"):
+            expected = (self.folder / f"{name}.summaries").read_text()
+            genesis, exported = ("--genesis", self.folder / f"{name}.bin"), self.folder / "exported"
+            found = ""
+            for epoch in range(expected.count("epoch")):
+                run(PROGRAM, "export", *genesis, "--data", self.homes[1] / "data", "--epoch", epoch, "--out", exported)
+                found += run(PROGRAM, "recompute", *genesis, "--file", exported, "--format", "summary")
+            self.assertEqual(found, expected)
+
+    def test_a_relaunched_network_goes_on_with_its_client_and_keeps_its_earlier_logs(self):
+        self.genesis = self.folder / "third.bin"
+        self.check_every_log()
+        for home in self.homes:
+            self.start(home, "--moved")
+        self.await_verdict(self.last + 4, since=self.last + 4)
+        asked = ["--state", self.folder / "third.state", "--from", self.urls[0], "--all", "--format", "json"]
+        self.assertGreaterEqual(json.loads(run(PROGRAM, "fetch", *asked, env=self.back_then))["epoch"], self.last + 4)
+        self.assertEqual(self.get(f"{self.urls[0]}/v1/epochs/{2**26 + 1}"), {})
+        self.check_every_log()
+
+
 class Rule3Test(Released):
     fixture = "rule3.tar.xz"
 

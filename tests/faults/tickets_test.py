@@ -6,7 +6,7 @@ import time
 import unittest
 
 from known_bugs import promise
-from network import PROGRAM, NetworkTest, attempt, need, until, utc
+from network import NetworkTest, attempt, need, until
 
 
 def goes_on(nodes, epochs):
@@ -218,8 +218,8 @@ class TicketsTest(NetworkTest):
             promise(goes_on(nodes, 1), "the log paused")
         promise(goes_on(nodes, 1), "the new committee sealed nothing")
 
-    def test_one_large_lost_disk_pauses_the_log_without_a_fork_until_a_relaunch(self):
-        large, *others = nodes = self.found((3, 2, 2))
+    def test_one_large_lost_disk_pauses_the_log_without_a_fork(self):
+        large, *_ = nodes = self.found((3, 2, 2))
         large.stop()
         shutil.rmtree(large.data)
         large.start("--recover")
@@ -227,20 +227,7 @@ class TicketsTest(NetworkTest):
         promise(said, "not every node names the pause")
         paused = max(node.epoch() for node in nodes)
         promise(not until(lambda: max(node.epoch() for node in nodes) > paused, 10), "seats without tickets sealed")
-        (last_block,) = {node.get(f"/v1/epochs/{paused - 1}")["block"] for node in nodes}
-
-        for node in nodes:
-            node.stop()
-        successor = self.folder / "successor.bin"
-        files = ["--genesis", self.genesis, "--directory", large.folder / "directory.csv", "--out", successor]
-        new = ["--seed", "7" * 64, "--first-close", utc(3)]
-        done = attempt(PROGRAM, "relaunch", *files, *new, "--data", *(node.data for node in nodes))
-        promise(done.returncode == 0 and last_block in done.stdout, done.stdout + done.stderr)
-        for node in nodes:
-            shutil.copy(successor, node.folder / "genesis.bin")
-            node.data.rename(node.folder / "old-data")
-            node.start("--new")
-        promise(until(lambda: others[0].latest() >= 1 and votes(large)), "the new network has no verdict")
+        promise(len({node.get(f"/v1/epochs/{paused - 1}")["block"] for node in nodes}) == 1, "the log forked")
 
 
 if __name__ == "__main__":

@@ -66,8 +66,7 @@ class Format1(unittest.TestCase):
 
     def test_a_node_names_the_step_to_take_and_leaves_the_store_alone(self) -> None:
         node = ("node", "--config", self.folder / "ada/node.toml")
-        for command in (node, ("relaunch", *self.log, "--directory", self.folder / "directory.csv")):
-            self.assertIn("`driftway-audit relaunch` of release 0.4.0", failure(*command))
+        self.assertIn("`driftway-audit relaunch` of release 0.4.0", failure(*node))
         shutil.copy(FIXTURES.parents[1] / "released/rule4/genesis.bin", self.folder / "ada")
         for options in ((), ("--new",), ("--recover",)):
             advice = failure(*node, *options)

@@ -1,4 +1,3 @@
-#include "protocol/relaunch.h"
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
@@ -600,37 +599,12 @@ TEST(Tickets, AreDrawnAtOnceByARelayWithoutASeatThatHasLostItsDisk) {
 TEST(Tickets, LostByMoreThanFSeatsPauseTheLogUntilARelaunch) {
   Scene scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7, .term_epochs = 20});
   scene.run_epochs(2);
-  const Digest last_block = scene.last_sealed().statement->block;
   Machine& large = scene.node(0);
   ASSERT_EQ(relays_on(large).size(), 3);
   scene.faults.lose_disk(large, Loss::kEmptied, {});
   EXPECT_THROW(scene.run_epochs(1), Paused);
   EXPECT_THAT(large.view().abstains_because, HasSubstr("relaunch"));
   EXPECT_THAT(scene.node(1).view().waits_because, HasSubstr("3 of the 7 seats lack their tickets"));
-
-  const std::array<OldFolder, 3> folders{{{"a", &large.disk}, {"b", &scene.node(1).disk}, {"c", &scene.node(2).disk}}};
-  const Salvage found = salvage(large.installation.network, folders);
-  EXPECT_EQ(found.seats_heard, 4);
-  EXPECT_EQ(found.last_block, last_block);
-  EXPECT_NO_THROW(relaunched(large.installation.network->genesis, found, {}, kBeginning));
-}
-
-// The state has no reports of a relay that has left, and the blocks in between are gone.
-TEST(Tickets, KeepAFolderFromSpeakingForAKeyThatAnotherStoreHasTaken) {
-  Scene scene({.term_epochs = 20});
-  relays_on(scene.node(0)).front().leaving = true;  // Or its last report in the roster would tell.
-  scene.node(0).restart();
-  scene.run_epochs(3);
-  ASSERT_EQ(scene.state().roster.size(), 3);
-  const Disk old = scene.node(0).disk;
-  scene.run_epochs(3);
-  Disk newest = scene.node(1).disk;
-  for (Epoch epoch; epoch < scene.open_epoch(); epoch = epoch + 1) {
-    newest.commit(std::array{Write{{Table::kBlock, epoch}}, Write{{Table::kDecision, epoch}}});
-  }
-  const std::array<OldFolder, 2> folders{{{"old", &old}, {"newest", &newest}}};
-  EXPECT_THAT([&] { salvage(scene.node(1).installation.network, folders); },
-              testing::ThrowsMessage<Error>(HasSubstr("hold 1 seats")));
 }
 
 }  // namespace

@@ -14,8 +14,8 @@ BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
 DIALLERS = {
     "<curl/curl.h>": {"http/client/transfer", "http/client/url_text"},
     '"net/tcp_links.h"': {"net/reach", "net/tcp_links", "node/descriptors", "node/node"},
-    '"net/reach.h"': {"net/reach", "cli/maintainers/survey", "cli/operators/doctor", "cli/operators/restored_relays"},
-    '"net/blocking_link.h"': {"net/blocking_link", "cli/maintainers/peer_seals"},
+    '"net/reach.h"': {"net/reach", "cli/operators/doctor", "cli/operators/restored_relays"},
+    '"net/blocking_link.h"': {"net/blocking_link"},
 }
 
 

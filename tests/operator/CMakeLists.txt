@@ -1,5 +1,5 @@
 # Debian's own Python, which has its python3-yaml and python3-jsonschema. Set PROGRAM to try an installed copy.
-foreach(suite asking_test fleet_test options_test walk_through_test health_test openapi_test relaunch_test standing_test old_epochs_test page_test history_test fetch_test proxy_test surroundings_test install_test)
+foreach(suite asking_test fleet_test options_test walk_through_test health_test openapi_test standing_test old_epochs_test page_test history_test fetch_test proxy_test surroundings_test install_test)
   add_test(NAME operator.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${suite}.py)
   set_tests_properties(operator.${suite} PROPERTIES ENVIRONMENT PROGRAM=$<TARGET_FILE:driftway-audit> TIMEOUT 600 COST 40)
 endforeach()
@@ -10,10 +10,10 @@ set_tests_properties(operator.proxy_test PROPERTIES SKIP_REGULAR_EXPRESSION "ski
 set(web ${PROJECT_SOURCE_DIR}/web)
 file(GLOB browser_test CONFIGURE_DEPENDS ${web}/package*.json ${web}/test/*.ts)
 add_custom_command(
-  OUTPUT page.test.js relaunch.test.js history.test.js
+  OUTPUT page.test.js new_network.test.js history.test.js
   COMMAND ${CMAKE_COMMAND} -E copy ${browser_test} .
   COMMAND ${NPM} ci --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error
-  COMMAND node_modules/.bin/esbuild page.test.ts relaunch.test.ts history.test.ts --bundle --packages=external --platform=node --format=esm
+  COMMAND node_modules/.bin/esbuild page.test.ts new_network.test.ts history.test.ts --bundle --packages=external --platform=node --format=esm
           --outdir=. --log-level=warning
   DEPENDS ${browser_test}
   VERBATIM)

@@ -230,7 +230,7 @@ class Options(OperatorTest):
         subprocess.run([PACKAGING / "make-manual.sh", PROGRAM, self.folder], check=True)
         manual = (self.folder / "driftway-audit.1").read_text().replace("\\-", "-")
         sections = {section.splitlines()[0]: section for section in manual.split(".SS ")[1:]}
-        self.assertLessEqual({"init", "relaunch", "export", "fetch", "fit", "history alarms"}, set(sections))
+        self.assertLessEqual({"init", "genesis", "export", "fetch", "fit", "history alarms"}, set(sections))
         self.assertEqual(completions(""), {"--help", "--version", *(name.split()[0] for name in sections)})
         for command, section in sections.items():
             with self.subTest(command):

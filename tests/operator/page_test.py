@@ -64,29 +64,22 @@ class Page(OperatorTest):
         self.assertIn(b'Relay "ada"', run("explain", "ada", "--node", ada.public_url))
         self.assertEqual(ada.request("/", port=PUBLIC_PORT)[0].status, 404)
 
-    def test_a_relaunch_under_an_open_page(self) -> None:
-        ada, ben, *lost = self.found("ada", "ben", "cy", "dee")
+    def test_a_new_network_under_an_open_page(self) -> None:
+        ada, ben, *_ = self.found("ada", "ben", "cy", "dee")
         for founder in self.operators:
             founder.start("--new")
         ada.wait_for("/v1/status", lambda status: status["last_complete"])
         setting = os.environ | {"PAGE": f"http://{ada.address}:{LOCAL_PORT}/"}
-        browser = subprocess.Popen(["node", BROWSER_TESTS / "relaunch.test.js"], env=setting, stdout=subprocess.PIPE)
+        browser = subprocess.Popen(["node", BROWSER_TESTS / "new_network.test.js"], env=setting, stdout=subprocess.PIPE)
         self.addCleanup(self.enterContext(browser).terminate)
         self.assertEqual(browser.stdout and browser.stdout.readline(), b"open\n")
 
-        epoch = ada.json("/v1/status")["epoch"]
-        ada.wait_for("/v1/status", lambda status: status["epoch"] > epoch)
-        for founder in lost:
-            founder.stop(9)
-        for founder in (ada, ben):
-            founder.wait_for("/v1/status", lambda status: status["epoch"] > epoch and status["stage"] == "closed")
-        for founder in (ada, ben):
+        for founder in self.operators:
             founder.stop()
-        survivors, successor = self.folder / "survivors.csv", self.folder / "successor.bin"
-        survivors.write_text(f"id,key,address\n{ada.directory_row}\n{ben.directory_row}\n")
-        now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
-        sources = ["--genesis", self.genesis, "--directory", survivors, "--data", ada.data, ben.data]
-        run("relaunch", *sources, "--seed", SEED, "--first-close", now, "--out", successor)
+        successor = self.folder / "successor.bin"
+        timing = ["--epoch-seconds", 4, "--first-close", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())]
+        requests = [founder.folder / "request.csv" for founder in (ada, ben)]
+        run("genesis", *requests, "--network", "trial", "--seed", SEED, "--out", successor, *timing)
         for survivor in (ada, ben):
             shutil.copy(successor, survivor.folder / "genesis.bin")
             survivor.data.rename(survivor.folder / "old-data")

@@ -6,20 +6,29 @@
 #include "base/quoted_text.h"
 #include "files/content.h"
 #include "files/whole_file.h"
+#include "frozen/format1/door.h"
+#include "log/earlier_logs.h"
 #include "node/data_folder.h"
-#include "node/inherit.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
 namespace {
 
-struct Inherited final : Archive {
-  Inherited(std::unique_ptr<Archive> folder, Generation generation) : all(std::move(folder)), log(*all, generation) {}
-  std::optional<Bytes> get(const Key& key) const override { return log.get(key); }
-
-  std::unique_ptr<Archive> all;
-  EarlierLog log;
+struct StartOfHead {  // In every format.
+  NetworkId network;
+  Epoch epoch;
+  std::optional<Epoch> last_complete;
 };
+
+std::shared_ptr<const Archive> find_earlier_log(const std::shared_ptr<const Archive>& all, const NetworkId& network) {
+  for (std::uint32_t generation = 1; generation <= UINT32_MAX / kEpochsAGeneration; ++generation) {
+    auto log = std::make_shared<const EarlierLog>(all, generation);
+    const std::optional<Bytes> ending = log->ending();
+    if (!ending) break;
+    if (format1::network_ended_in(*ending) == network) return log;
+  }
+  return nullptr;
+}
 
 }  // namespace
 
@@ -38,19 +47,19 @@ std::optional<Epoch> named_epoch(const LogOptions& options) {
 Source open_folder(const LogOptions& options, const NetworkId& network, std::uint8_t format) {
   if (!options.node.empty()) throw Error("a log of format 1 is read from a node's folder: give --data, and not --node");
   std::optional<Epoch> epoch = named_epoch(options);
-  std::unique_ptr<Archive> archive;
+  std::shared_ptr<const Archive> archive;
   try {
     archive = open_archive(options.data, format);
   } catch (const OfLaterFormat&) {  // It may have inherited the log.
     archive = open_archive(options.data);
   }
-  if (const auto generation = find_earlier_log(*archive, network)) {
+  if (auto earlier = find_earlier_log(archive, network)) {
     if (!epoch)
       throw Error("{} holds that log from before a relaunch: name an epoch with --epoch", options.data.string());
-    return {std::make_unique<Inherited>(std::move(archive), *generation), *epoch};
+    return {std::move(earlier), *epoch};
   }
   check_network_of(*archive, options.data, network);
-  if (!epoch) epoch = start_of_head(*archive).last_complete;
+  if (!epoch) epoch = Reader(archive->get({Table::kHead}).value()).get<StartOfHead>().last_complete;
   if (!epoch) throw Error("{} holds no complete epoch: name one with --epoch", options.data.string());
   return {std::move(archive), *epoch};
 }

@@ -12,7 +12,7 @@ void require_a_source(const LogOptions& options);
 std::optional<Epoch> named_epoch(const LogOptions& options);  // Empty for "latest".
 
 struct Source {
-  std::unique_ptr<Archive> archive;
+  std::shared_ptr<const Archive> archive;
   Epoch epoch;
 };
 

@@ -10,6 +10,9 @@
 namespace driftway {
 namespace {
 
+constexpr std::size_t kMostSealSearchesAtOnce = 256;
+constexpr Seconds kSealSourcePatience{10};
+constexpr Seconds kLongestSealSearch{60};
 constexpr std::size_t kLargestSealFileBytes = 4 << 20;  // A page of the largest committees' handovers fits.
 
 class SealSearch {
@@ -23,7 +26,6 @@ class SealSearch {
       follow_handovers();
       take_last_complete();
       take_later_seals();
-      take_decision();
     } catch (const Error& cause) {
       found_.problem = cause.what();
     }
@@ -78,7 +80,6 @@ class SealSearch {
     if (!file) return false;
     Reader start(bytes_of(*file));
     require(start.get<NetworkId>() == term_.network, "it serves another network");
-    found_.serves_network = true;
     const auto sealed = start.get<Epoch>();
     if (sealed >= term_.end()) follow_handovers();  // A term has ended meanwhile.
     if (sealed < term_.start) return true;
@@ -107,15 +108,6 @@ class SealSearch {
       const Epoch next = first_unproven() + (step - 1);
       step = next < term_.end() && take_seal(next.value) && first_unproven() > next ? step * 2 : step / 2;
     }
-  }
-
-  void take_decision() {
-    const auto file = get(fmt::format("/v1/epochs/{}/decision", first_unproven().value));
-    if (!file) return;
-    const auto decision = decode<Decision>(bytes_of(*file));
-    require(decision.header.epoch == first_unproven(), "its decision is of another epoch");
-    decision.check(term_.network, term_.committee);
-    found_.decided = decision.header;
   }
 
   Term term_;

@@ -7,17 +7,10 @@
 
 namespace driftway {
 
-inline constexpr std::size_t kMostSealSearchesAtOnce = 256;
-inline constexpr Seconds kSealSourcePatience{10};
-inline constexpr Seconds kLongestSealSearch{60};
-
 struct NewestSeal {
   std::string source;
   std::optional<Statement> sealed;  // Checked, and of the trusted term or a later one.
   Digest committee;                 // The hash of the one that signed it.
-  std::optional<Header> decided;    // A final block after that, which has no seal yet. Also checked.
-  bool serves_network = false;      // Only its own word,
-  Epoch claimed_open;               // as is this, at a peer port.
   std::string problem;              // Why it has shown no more.
 
   void note(const Term& signers, const Statement& checked);

@@ -15,8 +15,6 @@ class App;
 namespace driftway {
 
 void add_maintainer_commands(CLI::App& program);
-void add_relaunch_command(CLI::App& program);
-void add_inherit_command(CLI::App& program);
 
 struct GenesisOptions {
   Genesis genesis;  // Its name and whole-number parameters.

@@ -1,7 +1,6 @@
 // All that nodes say to each other. Everything that matters is signed, so links are neither encrypted nor trusted.
 #pragma once
 
-#include "log/earlier_logs.h"
 #include "log/term.h"
 #include "protocol/common/epoch_set.h"
 #include "protocol/events.h"
@@ -292,10 +291,10 @@ struct StatePage {  // One that is shorter than kPageBytes is the last.
 };
 
 struct GetHoldings {
-  Epoch epoch;  // The asker's open one, or the first of an earlier log.
+  Epoch epoch;  // The asker's open one.
 };
-struct EarlierHoldings {  // By that log's own numbers.
-  Generation generation = 0;
+struct EarlierHoldings {  // Nodes of release 0.4.0 offer these, of a log from before a relaunch. They are ignored.
+  std::uint32_t generation = 0;
   Holdings holdings;
 };
 

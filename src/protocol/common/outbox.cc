@@ -28,9 +28,7 @@ void Outbox::store(Write write) {
 
 std::size_t Outbox::send(std::span<const LinkId> links, const Message& message) {
   // The asker may drop its own copy of an epoch on this word.
-  if (std::holds_alternative<Holdings>(message) || std::holds_alternative<EarlierHoldings>(message)) {
-    commit(Urgency::kBeforeSends);
-  }
+  if (std::holds_alternative<Holdings>(message)) commit(Urgency::kBeforeSends);
   const auto bytes = std::make_shared<const Bytes>(encode(message));
   for (const LinkId link : links) effects.sends.push_back({link, bytes});
   count("peer_sent_bytes", bytes->size() * links.size());

@@ -4,7 +4,7 @@ namespace driftway {
 
 void BlockFetch::advance(bool is_final, std::optional<LinkId> proposer) {
   const std::vector<LinkId> holders = peers_.where([&](const Progress& theirs) {
-    return generation_of(epoch_) != 0 || (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
+    return (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
            (theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) != 0);
   });
   pieces_.advance(holders, is_final, is_final ? std::nullopt : proposer);

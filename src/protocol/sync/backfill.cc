@@ -11,15 +11,13 @@ constexpr int kAttemptsBeforeDoingWithout = 200;
 }  // namespace
 
 Backfill::Backfill(Outbox& outbox, Peers& peers, const Archive& archive, Epoch epoch, bool whole,
-                   std::optional<LinkId> holder, const std::optional<LogName>& log)
+                   std::optional<LinkId> holder)
     : outbox_(outbox),
       peers_(peers),
       request_(outbox, peers),
-      log_(log.value_or(LogName{0, peers.overlay().context().network->id})),
+      network_(peers.overlay().context().network->id),
       epoch_(epoch),
-      filed_(filed_under(log_.generation, epoch)),
-      committee_(EarlierLog(archive, log_.generation)
-                     .load<CommitteeKeys>(Table::kCommittee, peers.overlay().context().genesis().term_start(epoch))
+      committee_(archive.load<CommitteeKeys>(Table::kCommittee, peers.overlay().context().genesis().term_start(epoch))
                      .value()),
       whole_(whole),
       holder_(holder) {}
@@ -41,15 +39,15 @@ void Backfill::on_message(LinkId link, const Message& message) {
   }
   if (!request_.is_with(link)) return;
   if (const auto* decision = std::get_if<Decision>(&message)) {
-    if (decision_ || decision->header.epoch != epoch_ || decision->header.network != log_.network) return;
-    decision->check(log_.network, committee_);
+    if (decision_ || decision->header.epoch != epoch_ || decision->header.network != network_) return;
+    decision->check(network_, committee_);
     decision_ = *decision;
-    state_.expect(decision->header, log_.generation);
-    if (whole_) fetch_.emplace(outbox_, peers_, no_parts_, filed_, decision->header.hash());
+    state_.expect(decision->header);
+    if (whole_) fetch_.emplace(outbox_, peers_, no_parts_, epoch_, decision->header.hash());
     request_.restart();
   } else if (const auto* sealed = std::get_if<Sealed>(&message)) {
     const Statement& statement = sealed->seal.statement;
-    const bool is_asked_for = statement.epoch == epoch_ && statement.network == log_.network;
+    const bool is_asked_for = statement.epoch == epoch_ && statement.network == network_;
     if (decision_ && !needs_state() && !checking_ && is_asked_for) on_sealed(link, *sealed);
   }
 }
@@ -59,7 +57,7 @@ void Backfill::on_sealed(LinkId link, const Sealed& sealed) {
   request_.give_up_on(link);
   outbox_.run(
       lifetime_,
-      [sealed, network = log_.network, committee = committee_, block = block_] {
+      [sealed, network = network_, committee = committee_, block = block_] {
         return objection_to([&] {
           sealed.seal.check(network, committee);
           require(!block || checked_beacon(*block, sealed.openings) == sealed.seal.statement.beacon,
@@ -94,7 +92,7 @@ bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
   if (sealed_ && must_judge && !whole_) {
     whole_ = true;
     sealed_.reset();
-    fetch_.emplace(outbox_, peers_, no_parts_, filed_, decision_->header.hash());
+    fetch_.emplace(outbox_, peers_, no_parts_, epoch_, decision_->header.hash());
   }
   if (sealed_ && must_judge && !checking_) judge();
   if (sealed_) return !must_judge;
@@ -108,16 +106,14 @@ bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
     whole_ = false;
     fetch_.reset();
     block_.reset();
-    if (log_.generation != 0) return true;
   }
-  const Epoch reached = log_.generation == 0 ? epoch_ : Epoch{0};
   if (fetch_ && !block_) {
     fetch_->advance(true, holder_);
-  } else if (!checking_ && request_.choose(peers_.that_reached(reached, Stage::kSealed), holder_)) {
+  } else if (!checking_ && request_.choose(peers_.that_reached(epoch_, Stage::kSealed), holder_)) {
     if (!decision_) {
-      request_.ask(GetDecision{filed_});
+      request_.ask(GetDecision{epoch_});
     } else {
-      needs_state() ? state_.ask() : request_.ask(GetSeal{filed_, whole_});
+      needs_state() ? state_.ask() : request_.ask(GetSeal{epoch_, whole_});
     }
   }
   return false;
@@ -125,13 +121,13 @@ bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
 
 std::vector<Write> Backfill::writes() const {
   if (!sealed_) return {};
-  std::vector<Write> writes{write_of(Table::kDecision, filed_, *decision_),
-                            write_of(Table::kSeal, filed_, sealed_->seal)};
+  std::vector<Write> writes{write_of(Table::kDecision, epoch_, *decision_),
+                            write_of(Table::kSeal, epoch_, sealed_->seal)};
   if (!whole_) return writes;
-  writes.push_back({key_of_filed(Table::kState, filed_), state_.bytes()});
-  writes.push_back(write_of(Table::kBlock, filed_, *block_));
-  writes.push_back(write_of(Table::kOpenings, filed_, sealed_->openings));
-  if (verdict_) writes.push_back({{Table::kVerdict, filed_}, verdict_});
+  writes.push_back({{Table::kState, epoch_}, state_.bytes()});
+  writes.push_back(write_of(Table::kBlock, epoch_, *block_));
+  writes.push_back(write_of(Table::kOpenings, epoch_, sealed_->openings));
+  if (verdict_) writes.push_back({{Table::kVerdict, epoch_}, verdict_});
   return writes;
 }
 

@@ -6,22 +6,16 @@
 
 namespace driftway {
 
-struct LogName {
-  Generation generation = 0;
-  NetworkId network;
-};
-
 // Fetches and checks one sealed epoch: its certificates and, if it is wanted whole, its block, state and openings.
 class Backfill {
  public:
-  // `archive` has the epoch's committee. `holder` is asked first. Without `log`, it is this network's.
+  // `archive` has the epoch's committee. `holder` is asked first.
   Backfill(Outbox& outbox, Peers& peers, const Archive& archive, Epoch epoch, bool whole,
-           std::optional<LinkId> holder = {}, const std::optional<LogName>& log = {});
+           std::optional<LinkId> holder = {});
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
 
-  // Whether it has finished. If nobody can supply the whole epoch, it makes do with the certificates, or with
-  // nothing of an earlier log.
+  // Whether it has finished. If nobody can supply the whole epoch, it makes do with the certificates.
   // With `needs_verdict`, an epoch that turns out to be complete is fetched whole however long that takes, and judged
   // if this program has its rules.
   bool advance(const Keepers& keepers, bool needs_verdict = false);
@@ -39,9 +33,8 @@ class Backfill {
   Outbox& outbox_;
   Peers& peers_;
   PeerRequest request_;
-  LogName log_;
+  NetworkId network_;
   Epoch epoch_;
-  Epoch filed_;
   CommitteeKeys committee_;
   bool whole_;
   std::optional<LinkId> holder_;

@@ -29,10 +29,9 @@ std::size_t usual_block_bytes(const Context& context) {
          context.sharing.threshold * context.keys.size() * sizeof(EncodedPoint);
 }
 
-std::size_t usual_log_bytes(const Context& context, std::uint32_t earlier_epochs) {
+std::size_t usual_log_bytes(const Context& context) {
   // Nodes work out each other's shares, so those that share a network must agree on this.
-  return (context.epoch().value + earlier_epochs) *
-         (usual_block_bytes(context) + context.state.roster.size() * kUsualStateBytesPerRelay);
+  return context.epoch().value * (usual_block_bytes(context) + context.state.roster.size() * kUsualStateBytesPerRelay);
 }
 
 bool Share::has(Epoch epoch) const {

@@ -12,8 +12,7 @@ namespace driftway {
 inline constexpr std::size_t kConfirmations = 12;  // From its keepers, before another node drops an epoch.
 
 std::size_t usual_block_bytes(const Context& context);
-// Of all epochs so far, with their states, and as many from before a relaunch.
-std::size_t usual_log_bytes(const Context& context, std::uint32_t earlier_epochs = 0);
+std::size_t usual_log_bytes(const Context& context);  // Of all epochs so far, with their states.
 
 // The epochs whose lot is among the first `lots`. A smaller share with the same seed is part of a larger one.
 struct Share {
@@ -28,8 +27,8 @@ struct Share {
 class Keepers {
  public:
   Keepers(const Roster& roster, std::size_t log_bytes, std::size_t replaced_relays = 0);
-  explicit Keepers(const Context& context, std::uint32_t earlier_epochs = 0)
-      : Keepers(context.state.roster, usual_log_bytes(context, earlier_epochs), context.replaced.count()) {}
+  explicit Keepers(const Context& context)
+      : Keepers(context.state.roster, usual_log_bytes(context), context.replaced.count()) {}
 
   // What the node of these relays keeps: one share for each of its addresses that the roster has. In a
   // network with too few nodes to confirm anything, every node keeps everything.

@@ -9,34 +9,32 @@ constexpr std::size_t kMostVolunteers = 8;
 
 }  // namespace
 
-Retention::Retention(const LocalState& local, Outbox& outbox, Peers& peers, const LogName& log)
+Retention::Retention(const LocalState& local, Outbox& outbox, Peers& peers)
     : local_(local),
       outbox_(outbox),
       peers_(peers),
-      log_(log),
-      custody_(EarlierLog(local.archive, log.generation).load<Custody>(Table::kCustody).value_or(Custody{})) {
-  if (log.generation == 0) missing_verdicts_.emplace(local.archive, outbox, local.settings.archive);
-}
+      custody_(local.archive.load<Custody>(Table::kCustody).value_or(Custody{})),
+      missing_verdicts_(local.archive, outbox, local.settings.archive) {}
 
-void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoch end) {
+void Retention::enter(const Context& context) {
+  const Epoch end = context.epoch();
   const NodeSettings& settings = local_.settings;
-  keepers_.emplace(context, earlier_epochs);
+  keepers_.emplace(context);
   std::vector<Description> relays;  // As the roster has them, which is how others work out its shares.
   for (const auto& [relay, key] : peers_.overlay().roles().relays) {
     relays.push_back(context.state.roster[relay.value].entry.description);
   }
-  left_in_ = has_left() ? std::optional(log_.generation == 0 ? left_in_.value_or(end) : end) : std::nullopt;
+  left_in_ = has_left() ? std::optional(left_in_.value_or(end)) : std::nullopt;
   if (!left_in_) heirs_.reset();
   custody_.assign(left_in_           ? std::vector<Share>{}
                   : settings.archive ? std::vector<Share>{{.lots = Share::kAll}}
                                      : keepers_->shares_of(relays));
   // Whoever has the openings has the block and the state.
-  const EarlierLog stored(local_.archive, log_.generation);
-  while (custody_.end < end) custody_.append(stored.get({Table::kOpenings, custody_.end}).has_value());
+  while (custody_.end < end) custody_.append(local_.archive.get({Table::kOpenings, custody_.end}).has_value());
 
   for (const Epoch epoch : custody_.release(first_kept_anyway(end))) {
     for (const Table table : {Table::kState, Table::kBlock, Table::kOpenings, Table::kVerdict}) {
-      outbox_.store({key_of_filed(table, filed_under(log_.generation, epoch))});
+      outbox_.store({{table, epoch}});
     }
     outbox_.count("epochs_dropped");
   }
@@ -55,21 +53,12 @@ void Retention::forget_answers() {
   volunteered_.clear();
 }
 
-void Retention::store_account() {
-  outbox_.store(write_of(Table::kCustody, filed_under(log_.generation, {}), custody_));
-}
+void Retention::store_account() { outbox_.store(write_of(Table::kCustody, {}, custody_)); }
 
 Epoch Retention::first_kept_anyway(Epoch end) const {
   if (local_.settings.archive) return {};
-  if (log_.generation != 0) return end;
   const Epoch recent = end - std::min(end.value, local_.settings.recent_epochs);
   return std::min(recent, local_.head.last_complete.value_or(recent));
-}
-
-const Holdings* Retention::holdings_in(const Message& message) const {
-  if (log_.generation == 0) return std::get_if<Holdings>(&message);
-  const auto* earlier = std::get_if<EarlierHoldings>(&message);
-  return earlier != nullptr && earlier->generation == log_.generation ? &earlier->holdings : nullptr;
 }
 
 bool Retention::has_left() const {
@@ -107,12 +96,12 @@ void Retention::note_what_most_hold() {
 
 void Retention::on_message(LinkId link, const Message& message) {
   if (repair_) repair_->on_message(link, message);
-  if (log_.generation == 0 && std::holds_alternative<GetHoldings>(message) && peers_.may_serve(link)) {
+  if (std::holds_alternative<GetHoldings>(message) && peers_.may_serve(link)) {
     const std::set<Endpoint>& own = peers_.overlay().known_at();
     Listening listening{{own.begin(), own.end()}};
     for (const auto& [seed, lots] : custody_.shares) listening.shares.push_back({seed, lots});
     peers_.charge(link, outbox_.send(std::span(&link, 1), listening));
-  } else if (const auto* theirs = holdings_in(message); theirs != nullptr && awaited_.contains(link)) {
+  } else if (const auto* theirs = std::get_if<Holdings>(&message); theirs != nullptr && awaited_.contains(link)) {
     offered_.emplace(link, *theirs);
   } else if (theirs != nullptr) {
     take_offer(link, *theirs);
@@ -166,11 +155,9 @@ void Retention::store(const Backfill& finished) {
 
 void Retention::advance() {
   if (!keepers_) return;
-  if (missing_verdicts_) {
-    missing_verdicts_->advance(peers_.overlay().context().network, custody_.end,
-                               outbox_.timeouts.epoch / kMostRepairsPerEpoch);
-  }
-  const bool needs_verdict = local_.settings.archive && log_.generation == 0 && repair_ && repair_->is_whole();
+  missing_verdicts_.advance(peers_.overlay().context().network, custody_.end,
+                            outbox_.timeouts.epoch / kMostRepairsPerEpoch);
+  const bool needs_verdict = local_.settings.archive && repair_ && repair_->is_whole();
   if (repair_ && repair_->advance(*keepers_, needs_verdict)) {
     store(*repair_);
     if (repair_->is_whole()) outbox_.count("epochs_repaired");
@@ -190,7 +177,6 @@ void Retention::advance() {
 void Retention::ask_neighbours() {
   const Epoch open = peers_.overlay().context().epoch();
   const auto draws = std::views::join(peers_.overlay().draws());
-  const bool is_earlier = log_.generation != 0;
   for (const LinkId link : peers_.that_reached(open, Stage::kOpen)) {
     const Peer& peer = peers_.all().at(link);
     const auto is_asked = [this](const Endpoint& endpoint) { return asked_.contains(endpoint); };
@@ -199,9 +185,8 @@ void Retention::ask_neighbours() {
     if (!is_drawn || std::ranges::any_of(peer.endpoints, is_asked)) continue;
     asked_.insert(peer.endpoints.begin(), peer.endpoints.end());
     awaited_.insert(link);
-    outbox_.send(link, GetHoldings{is_earlier ? filed_under(log_.generation, {}) : open});
-    if (!peers_.overlay().roles().relays.empty()) continue;
-    outbox_.send(link, is_earlier ? Message(EarlierHoldings{log_.generation, holdings()}) : Message(holdings()));
+    outbox_.send(link, GetHoldings{open});
+    if (peers_.overlay().roles().relays.empty()) outbox_.send(link, holdings());
   }
 }
 
@@ -224,7 +209,7 @@ void Retention::start_repair() {
   for (const auto& [link, theirs] : offered_) add(link, theirs);
   if (offers.empty()) return;
   const auto [holder, epoch] = offers[outbox_.random.below(offers.size())];
-  repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder, log_);
+  repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder);
   outbox_.effects.wake_at = outbox_.now.steady;
 }
 

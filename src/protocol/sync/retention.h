@@ -1,4 +1,4 @@
-// Keeps this node's share of one log's old epochs on its disk. Once an epoch it asks each neighbour what it holds,
+// Keeps this node's share of the log's old epochs on its disk. Once an epoch it asks each neighbour what it holds,
 // fetches what it lacks, and drops what others are known to hold. Certificates are never dropped.
 //
 // A node whose relays have all left has no share, and is needed until others hold all that it had then: as many keepers
@@ -18,11 +18,9 @@ inline constexpr int kMostRepairsPerEpoch = 64;
 
 class Retention {
  public:
-  Retention(const LocalState& local, Outbox& outbox, Peers& peers, const LogName& log);
+  Retention(const LocalState& local, Outbox& outbox, Peers& peers);
 
-  // A new epoch. Stores the account of the log up to `end`, and drops what may be dropped. Shares leave room for
-  // `earlier_epochs`, those of all logs from before a relaunch.
-  void enter(const Context& context, std::uint32_t earlier_epochs, Epoch end);
+  void enter(const Context& context);  // A new epoch. Stores the account of the log, and drops what may be dropped.
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
 
   void forget_answers();  // So that each neighbour is asked again, as in a new epoch.
@@ -30,7 +28,6 @@ class Retention {
   // Only while the node has nothing more urgent to do, and has every certificate.
   void advance();
 
-  const LogName& log() const { return log_; }
   const Keepers& keepers() const { return *keepers_; }
   const Holdings& holdings() const { return custody_.holdings; }
 
@@ -44,7 +41,6 @@ class Retention {
   void store_account();
   std::vector<Epoch> useful_in(const Holdings& theirs) const;
   Epoch first_kept_anyway(Epoch end) const;
-  const Holdings* holdings_in(const Message& message) const;
   void hear(LinkId link, const Listening& listening);
   void take_offer(LinkId link, const Holdings& theirs);
   bool has_left() const;
@@ -55,9 +51,8 @@ class Retention {
   const LocalState& local_;
   Outbox& outbox_;
   Peers& peers_;
-  LogName log_;
   Custody custody_;
-  std::optional<MissingVerdicts> missing_verdicts_;  // Of this network's own log.
+  MissingVerdicts missing_verdicts_;
   std::optional<Keepers> keepers_;
   std::set<Endpoint> asked_;  // In this epoch,
   std::set<LinkId> awaited_;  // until they have answered in full.

@@ -10,15 +10,14 @@ constexpr std::uint32_t kPagesLeftToTheChosen = 4;  // It may have been asked fo
 
 }  // namespace
 
-void StateDownload::expect(const Header& header, Generation generation) {
-  const Epoch filed = filed_under(generation, header.epoch);
-  if (std::exchange(filed_, filed) == filed) return;
+void StateDownload::expect(const Header& header) {
+  if (std::exchange(epoch_, header.epoch) == header.epoch) return;
   awaited_.clear();
   helpers_.clear();
   pages_left_to_helpers_ = 0;
   trusted_bytes_ = 0;
   checked_ = header.has_paged_state ? std::optional(CheckedPages(header.state)) : std::nullopt;
-  pages_.expect(header, generation);
+  pages_.expect(header);
   usual_bytes_ = kLeastStateBytesPerRelay * header.relays;
 }
 
@@ -29,7 +28,7 @@ void StateDownload::ask(LinkId link, std::uint32_t pages) {
   if (awaited.next_page <= first || now >= awaited.since + outbox_.timeouts.silence) awaited = {now, first};
   while (awaited.next_page < first + pages) {
     const std::uint32_t page = awaited.next_page++;
-    outbox_.send(link, GetState{filed_.value(), checked_ && page == 0 ? GetState::kIndexAndFirstPage : page});
+    outbox_.send(link, GetState{epoch_.value(), checked_ && page == 0 ? GetState::kIndexAndFirstPage : page});
   }
 }
 
@@ -43,13 +42,13 @@ void StateDownload::ask_helper(LinkId link) {
   const auto end = static_cast<std::uint32_t>(checked_->held().size()) - pages_left_to_helpers_;
   if (end <= checked_->next_page() + kPagesLeftToTheChosen) return;
   ++pages_left_to_helpers_;
-  outbox_.send(link, GetState{filed_.value(), helpers_[link] = end - 1});
+  outbox_.send(link, GetState{epoch_.value(), helpers_[link] = end - 1});
 }
 
 // The next page is left to the chosen peer, since only its answer brings the next request.
 bool StateDownload::take_from_helper(LinkId link, const StatePage& page) {
   const auto helper = helpers_.find(link);
-  if (helper == helpers_.end() || page.epoch != filed_ || page.page != helper->second) return false;
+  if (helper == helpers_.end() || page.epoch != epoch_ || page.page != helper->second) return false;
   if (page.page <= checked_->next_page()) return false;
   if (checked_->add(page.page, page.bytes) == StatePages::Result::kMore) ask_helper(link);
   return true;
@@ -59,11 +58,11 @@ bool StateDownload::on_message(LinkId link, const Message& message) {
   const auto* page = std::get_if<StatePage>(&message);
   if (page != nullptr && take_from_helper(link, *page)) return false;
   if (!awaited_.contains(link)) return false;
-  if (const auto* refusal = std::get_if<Unavailable>(&message); refusal != nullptr && refusal->epoch == filed_) {
+  if (const auto* refusal = std::get_if<Unavailable>(&message); refusal != nullptr && refusal->epoch == epoch_) {
     awaited_.erase(link);
     request_.give_up_on(link);
   }
-  if (page == nullptr || page->epoch != filed_ || page->page != next_page(link)) return false;
+  if (page == nullptr || page->epoch != epoch_ || page->page != next_page(link)) return false;
   const Milliseconds took = outbox_.now.steady - std::exchange(awaited_.at(link).since, outbox_.now.steady);
   const StatePages::Result result = checked_ ? checked_->add(page->bytes) : pages_.add(link, *page);
   if (result == StatePages::Result::kWrong) {

@@ -15,7 +15,7 @@ class StateDownload {
  public:
   StateDownload(Outbox& outbox, PeerRequest& request) : outbox_(outbox), request_(request) {}
 
-  void expect(const Header& header, Generation generation = 0);
+  void expect(const Header& header);
   void ask() { ask(request_.link()); }
 
   // A peer that is probing serves at half of a thin line's rate. So a few of `others` are asked for a large state's
@@ -49,7 +49,7 @@ class StateDownload {
   std::size_t trusted_bytes_ = 0;  // Of that, from all peers together.
   SteadyTime gained_at_;
   std::optional<LinkId> last_sender_;
-  std::optional<Epoch> filed_;
+  std::optional<Epoch> epoch_;
   std::size_t usual_bytes_ = 0;
   std::map<LinkId, Awaited> awaited_;
   std::map<LinkId, std::uint32_t> helpers_;  // With the page that each was last asked for.

@@ -19,23 +19,17 @@ class StatePages {
  public:
   enum class Result : std::uint8_t { kMore, kWhole, kWrong };
 
-  void expect(const Header& header, Generation generation = 0) {
-    expect(filed_under(generation, header.epoch), largest_state_bytes(header.relays), header.state,
-           [hash = header.state](ByteView bytes) { return hash_bytes(State::kDomain, bytes) == hash; });
-  }
-  // For anything else that is filed as a state. `hash` tells it from what was expected before.
-  void expect(Epoch filed, std::size_t most_bytes, const Digest& hash, std::function<bool(ByteView)> is_right) {
-    epoch_ = filed;
-    most_bytes_ = most_bytes;
-    hash_ = hash;
-    is_right_ = std::move(is_right);
+  void expect(const Header& header) {
+    epoch_ = header.epoch;
+    most_bytes_ = largest_state_bytes(header.relays);
+    hash_ = header.state;
   }
   GetState request(LinkId of) const {
     const auto found = parts_.find({of, hash_});
     return {epoch_, found == parts_.end() ? 0 : static_cast<std::uint32_t>(found->second.size() / kPageBytes)};
   }
   bool is_next(LinkId from, const StatePage& page) const {
-    return is_right_ && page.epoch == epoch_ && page.page == request(from).page;
+    return most_bytes_ != 0 && page.epoch == epoch_ && page.page == request(from).page;
   }
   bool is_furthest(LinkId link) const {  // With more pages than any other peer.
     return std::ranges::all_of(parts_, [&](const auto& part) {
@@ -53,7 +47,7 @@ class StatePages {
       parts_[{from, hash_}] = std::move(bytes);
       return Result::kMore;
     }
-    if (!is_right_(bytes)) return Result::kWrong;
+    if (hash_bytes(State::kDomain, bytes) != hash_) return Result::kWrong;
     whole_ = std::move(bytes);
     parts_.clear();
     return Result::kWhole;
@@ -76,7 +70,6 @@ class StatePages {
   Epoch epoch_;
   std::size_t most_bytes_ = 0;
   Digest hash_;
-  std::function<bool(ByteView)> is_right_;
   std::map<std::pair<LinkId, Digest>, Bytes> parts_;
   Bytes whole_;
 };

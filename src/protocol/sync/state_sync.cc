@@ -1,6 +1,5 @@
 #include "protocol/sync/state_sync.h"
 
-#include "log/earlier_logs.h"
 #include "log/term.h"
 
 namespace driftway {
@@ -50,7 +49,8 @@ void StateSync::on_handovers(LinkId link, const Handovers& reply) {
     if (trusted_ && genesis.term_start(trusted_->epoch) == term.start) trusted_->check(committee_hash(term.committee));
     if (committees_.size() > 1) committees_.erase(committees_.begin());
     committees_[term.start] = term.committee;
-    for (Write& write : writes_of_handover(0, handover)) outbox_.store(std::move(write));
+    outbox_.store(write_of(Table::kSeal, term.start - 1, handover.seal));
+    outbox_.store(write_of(Table::kCommittee, term.start, handover.successor));
   }
   const std::optional<Decision>& recent = reply.recent;
   if (!recent || recent->header.epoch <= from_ || !committees_.contains(genesis.term_start(recent->header.epoch))) {

@@ -1,5 +1,6 @@
 #include "protocol/sync/sync_server.h"
 
+#include "log/earlier_logs.h"
 #include "log/replay.h"
 
 namespace driftway {
@@ -29,8 +30,8 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
   std::visit(
       [&](const auto& request) {
         if constexpr (requires { this->answer(request, open); }) {
-          const bool is_urgent = std::holds_alternative<GetHoldings>(message) ||
-                                 (request.epoch >= open.context().epoch() && generation_of(request.epoch) == 0);
+          const bool is_urgent =
+              std::holds_alternative<GetHoldings>(message) || request.epoch >= open.context().epoch();
           const bool is_rationed = ration_.applies(is_urgent && !std::holds_alternative<GetState>(message));
           const bool must_wait = is_rationed && !has_waited && !ration_.has_room();
           if (must_wait && peers_.may_serve(link) && ration_.hold(link, message)) return;
@@ -39,9 +40,8 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
             return peers_.charge(link, outbox_.send(std::span(&link, 1), Unavailable{request.epoch}));
           }
           work_bytes_ = 0;
-          const Message reply =
-              (inheritance_.withholds(request.epoch, message) ? std::nullopt : this->answer(request, open))
-                  .value_or(Unavailable{request.epoch});
+          const Message reply = (is_of_earlier_log(request.epoch) ? std::nullopt : this->answer(request, open))
+                                    .value_or(Unavailable{request.epoch});
           const std::size_t bytes = outbox_.send(std::span(&link, 1), reply) + work_bytes_ / kWorkBytesPerSentByte;
           peers_.charge(link, bytes);
           if (is_rationed) ration_.spend(bytes);
@@ -102,14 +102,6 @@ std::optional<Message> SyncServer::answer(const GetHandovers& request, const Ope
   const Genesis& genesis = open.context().genesis();
   const auto most_handovers =
       static_cast<std::uint32_t>(kPageBytes / (kHandoverFixedBytes + genesis.seats * kHandoverBytesPerSeat));
-  if (const Generation generation = generation_of(request.epoch); generation != 0) {
-    if (inheritance_.holdings(generation) == nullptr) return std::nullopt;
-    const Epoch from = own_number_of(request.epoch);
-    const Epoch to = from + most_handovers * genesis.term_epochs;
-    const EarlierLog log(local_.archive, generation);
-    Handovers reply{load_handovers(genesis, log, from, to)};
-    return reply.handovers.empty() ? std::nullopt : std::optional<Message>(std::move(reply));
-  }
   const Head& head = local_.head;
   if (head.epoch <= request.epoch) return std::nullopt;
   const bool has_its_state =
@@ -123,9 +115,9 @@ std::optional<Message> SyncServer::answer(const GetHandovers& request, const Ope
 
 std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpoch& /*open*/) {
   if (!paged_state_ || paged_state_->first != request.epoch) {
-    std::optional<Bytes> stored = local_.archive.get(key_of_filed(Table::kState, request.epoch));
+    std::optional<Bytes> stored = local_.archive.get({Table::kState, request.epoch});
     if (!stored) return std::nullopt;
-    const std::size_t bases = local_.archive.bases_of(key_of_filed(Table::kState, request.epoch));
+    const std::size_t bases = local_.archive.bases_of({Table::kState, request.epoch});
     work_bytes_ += stored->size() + bases * (stored->size() / kPatchIsQuickerBy);
     paged_state_.emplace(request.epoch, std::move(*stored));
   }
@@ -142,11 +134,8 @@ std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpo
   return reply;
 }
 
-std::optional<Message> SyncServer::answer(const GetHoldings& request, const OpenEpoch& /*open*/) {
-  const Generation generation = generation_of(request.epoch);
-  if (generation == 0) return holdings_;
-  const Holdings* earlier = inheritance_.holdings(generation);
-  return earlier == nullptr ? std::nullopt : std::optional<Message>(EarlierHoldings{generation, *earlier});
+std::optional<Message> SyncServer::answer(const GetHoldings& /*request*/, const OpenEpoch& /*open*/) {
+  return holdings_;
 }
 
 std::shared_ptr<const Block> SyncServer::find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open) {

@@ -3,7 +3,6 @@
 #include <list>
 
 #include "protocol/epoch/open_epoch.h"
-#include "protocol/sync/inheritance.h"
 #include "protocol/sync/ration.h"
 
 namespace driftway {
@@ -11,9 +10,8 @@ namespace driftway {
 // Answers peers' requests for blocks, certificates and states, within each peer's allowance.
 class SyncServer {
  public:
-  SyncServer(const LocalState& local, Outbox& outbox, Peers& peers, const Holdings& holdings,
-             const Inheritance& inheritance)
-      : local_(local), outbox_(outbox), peers_(peers), holdings_(holdings), inheritance_(inheritance) {}
+  SyncServer(const LocalState& local, Outbox& outbox, Peers& peers, const Holdings& holdings)
+      : local_(local), outbox_(outbox), peers_(peers), holdings_(holdings) {}
 
   void on_message(LinkId link, const Message& message, const OpenEpoch& open);
   void advance(const OpenEpoch& open);
@@ -35,7 +33,6 @@ class SyncServer {
   Outbox& outbox_;
   Peers& peers_;
   const Holdings& holdings_;
-  const Inheritance& inheritance_;
   Ration ration_{outbox_, peers_};
   std::size_t work_bytes_ = 0;  // Read or hashed for the present request, beyond its reply.
   std::shared_ptr<const Block> last_read_;

@@ -1,4 +1,4 @@
-// Run by tests/operator/page_test.py, which relaunches the network with two of its four relays once this says "open".
+// Run by tests/operator/page_test.py, which launches a new network with two of the four relays once this says "open".
 import assert from "node:assert/strict";
 import { browser, drawn, openOverview, PAGE, relays, visit } from "./browser";
 
