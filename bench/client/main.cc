@@ -76,7 +76,7 @@ void write_node(const Chain& chain, const std::filesystem::path& folder) {
   };
   NodeConfig config{.genesis = "genesis",
                     .data = "data",
-                    .directory = "directory.csv",
+                    .directories = {{"directory.csv"}},
                     .peer_listen = {at("7000")},
                     .public_http = {at("7401")},
                     .local_http = {at("7402")}};
@@ -96,7 +96,7 @@ void write_node(const Chain& chain, const std::filesystem::path& folder) {
   for (const auto& [key, value] : chain.archive.values) writes.push_back({key, value});
   create_store(folder / config.data, writes);
   write_file_atomically(folder / config.genesis, text_of(encode(context.genesis())));
-  write_file_atomically(folder / config.directory, directory_text(directory));
+  write_file_atomically(folder / config.directories.front().file, directory_text(directory));
   write_file_atomically(folder / "node.toml", config_text(config));
 }
 

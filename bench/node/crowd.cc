@@ -65,7 +65,7 @@ void found(const Options& options) {
   }
   const NodeConfig config{.genesis = "genesis",
                           .data = "data",
-                          .directory = "directory.csv",
+                          .directories = {{"directory.csv"}},
                           .peer_listen = {{Ipv4{}, kFirstPeerPort}},
                           .public_http = {parse_endpoint("127.0.0.1:7401")},
                           .local_http = {parse_endpoint("127.0.0.1:7402")},
@@ -74,7 +74,7 @@ void found(const Options& options) {
                           .relays = {{genesis.founders[kVolunteer].entry.description, "key"}}};
   write_key_file(options.folder / "key", testing::key_of(kVolunteer));
   write_file_atomically(options.folder / config.genesis, text_of(encode(genesis)));
-  write_file_atomically(options.folder / config.directory, directory_text(directory));
+  write_file_atomically(options.folder / config.directories.front().file, directory_text(directory));
   write_file_atomically(options.folder / "node.toml", config_text(config));
 }
 
@@ -119,7 +119,7 @@ class WithoutProbes final : public Protocol {
 
 void run(const Options& options) {
   const NodeConfig config{.data = options.folder / fmt::format("crowd-{}", options.node),
-                          .directory = options.folder / "directory.csv",
+                          .directories = {{options.folder / "directory.csv"}},
                           .peer_listen = {{Ipv4{}, static_cast<std::uint16_t>(kFirstPeerPort + options.node)}}};
   auto genesis = decode<Genesis>(bytes_of(read_file(options.folder / "genesis")));
   RuleBook rules = RuleBook::released();

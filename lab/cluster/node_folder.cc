@@ -84,7 +84,7 @@ void set_up_node(const Layout& layout, const Network& network, NodeIndex node, c
   std::filesystem::create_directories(paths.home / "keys");
   NodeConfig config{.genesis = paths.genesis.filename(),
                     .data = paths.store.filename(),
-                    .directory = "directory.csv",
+                    .directories = {{"directory.csv"}},
                     .peer_listen = {layout.peer_endpoint(node)},
                     .public_http = {layout.public_http(node)},
                     .local_http = {layout.local_http(node)},
@@ -102,7 +102,8 @@ void set_up_node(const Layout& layout, const Network& network, NodeIndex node, c
   }
   write_plan(paths.plan, layout.plan());
   write_file_atomically(paths.genesis, text_of(encode(network.genesis)));
-  write_file_atomically(paths.home / config.directory, directory_text(directory_of(network.genesis.founders)));
+  write_file_atomically(paths.home / config.directories.front().file,
+                        directory_text(directory_of(network.genesis.founders)));
   write_file_atomically(paths.config, config_text(config));  // Last, since it marks the folder as set up.
 }
 

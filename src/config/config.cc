@@ -84,14 +84,11 @@ RelayConfig relay_in(const TomlTable& table, const NodeConfig& node) {
 }
 
 void read_directory_settings(const TomlTable& top, NodeConfig& config) {
-  if (top.has("directory_key")) {
-    config.directory_key = top.checked("directory_key", [&] { return from_hex<PublicKey>(top.text("directory_key")); });
-  }
-  const std::string setting = top.text("directory");
-  if (top.checked("directory", [&] { return is_directory_url(setting, config.directory_key); })) {
-    config.directory_url = setting;
-  } else {
-    config.directory = top.path("directory");
+  const auto keys = top.checked("directory_key", [&] { return parse_directory_keys(top.texts("directory_key")); });
+  if (!top.has("directory")) top.fail("directory", "it is required");
+  config.directories = top.checked("directory", [&] { return directory_sources(top.texts("directory"), keys); });
+  for (DirectorySource& source : config.directories) {
+    if (source.url.empty()) source.file = top.path("directory", source.file.string());
   }
 }
 
@@ -162,13 +159,6 @@ void name_mirror(NodeConfig& config) {
   const auto first = std::ranges::find(config.relays, false, &RelayConfig::leaving);
   if (first == config.relays.end()) return;
   first->description.mirror_port = config.mirror_port.value_or(public_port_of(*first, config.public_http));
-}
-
-bool is_directory_url(const std::string& setting, const std::optional<PublicKey>& directory_key) {
-  if (!setting.contains("://")) return false;
-  require(scheme_of(setting) == "http" || scheme_of(setting) == "https", "expected a file, or a URL of http or https");
-  require(directory_key.has_value(), "a URL needs the directory key too, which the network's maintainers publish");
-  return true;
 }
 
 std::vector<fs::path> data_folders_named_in(const fs::path& file) {

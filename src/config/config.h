@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "directory/source.h"
 #include "http/client/url.h"
 #include "probe/pacing.h"
 #include "roster/entry.h"
@@ -23,13 +24,11 @@ struct RelayConfig {
 struct NodeConfig {
   std::filesystem::path genesis;
   std::filesystem::path data;
-  std::filesystem::path directory;  // Only a node with no relays may leave both this and the next empty.
-  Url directory_url;
-  std::optional<PublicKey> directory_key;  // Whose signature the directory must have. A URL needs one.
-  std::vector<Endpoint> peer_listen;       // All on one port.
-  std::vector<Endpoint> public_http;       // The read-only routes.
-  std::vector<Endpoint> local_http;        // Every route. Loopback only.
-  std::vector<Endpoint> monitor_http;      // Status and metrics, for the operator's other machines.
+  std::vector<DirectorySource> directories;  // One for each maintainer. Only a node with no relays may have none.
+  std::vector<Endpoint> peer_listen;         // All on one port.
+  std::vector<Endpoint> public_http;         // The read-only routes.
+  std::vector<Endpoint> local_http;          // Every route. Loopback only.
+  std::vector<Endpoint> monitor_http;        // Status and metrics, for the operator's other machines.
   std::vector<Endpoint> seeds;
   std::optional<std::uint16_t> mirror_port;  // To give clients in place of `public_http`'s. 0: none.
   bool public_page = false;                  // Serves the page at public_http too.
@@ -52,9 +51,6 @@ struct NodeConfig {
 // Gives the mirror port to the first relay that is not leaving, and to no other: a node's line does not grow with its
 // relays, so its share of the clients must not.
 void name_mirror(NodeConfig& config);
-
-// Whether the setting `directory` is a URL, and not a path. Throws Invalid if it is one that a node cannot follow.
-bool is_directory_url(const std::string& setting, const std::optional<PublicKey>& directory_key);
 
 // Paths in the file are relative to its folder. Throws Error, naming the line.
 NodeConfig read_config(const std::filesystem::path& file);

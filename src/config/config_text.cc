@@ -20,6 +20,10 @@ std::string list_of(const std::vector<Endpoint>& endpoints) {
   return fmt::format("[{}]", fmt::join(texts, ", "));
 }
 
+std::string one_or_list(const std::vector<std::string>& values) {
+  return values.size() == 1 ? values.front() : fmt::format("[\n  {},\n]", fmt::join(values, ",\n  "));
+}
+
 std::string relay_text(const RelayConfig& relay, bool with_comments) {
   const Description& description = relay.description;
   std::string text = "\n[[relay]]\n";
@@ -52,17 +56,17 @@ std::string config_text(const NodeConfig& config) {
   };
   add("genesis", in_quotes(config.genesis.string()), "The network's genesis file.");
   add("data", in_quotes(config.data.string()), "The node's copy of the log, and the record of its votes.");
-  if (!config.directory.empty()) {
-    add("directory", in_quotes(config.directory.string()),
-        "Your copy of Driftway's directory: a CSV of id,key,address. It is read again whenever it changes.");
+  std::vector<std::string> places;
+  std::vector<std::string> keys;
+  for (const DirectorySource& source : config.directories) {
+    places.push_back(in_quotes(source.url.empty() ? source.file.string() : source.url.with_secret()));
+    if (source.key) keys.push_back(in_quotes(to_hex(*source.key)));
   }
-  if (!config.directory_url.empty()) {
-    add("directory", in_quotes(config.directory_url.with_secret()), "Where the node downloads Driftway's directory.");
+  if (!places.empty()) {
+    add("directory", one_or_list(places),
+        "Driftway's directory: a file or a URL for each maintainer. A relay is listed if most of them list it.");
   }
-  if (config.directory_key) {
-    add("directory_key", in_quotes(to_hex(*config.directory_key)),
-        "It signs the directory, and so decides who is listed.");
-  }
+  if (!keys.empty()) add("directory_key", one_or_list(keys), "The key that must have signed each, in that order.");
   add("peer_listen", list_of(config.peer_listen), "TCP, for other nodes. It must be open at every relay's address.");
   add("public_http", list_of(config.public_http),
       "Serves verdicts and the log, read-only, to anyone. Clients learn of it from the verdict, so open its port.");

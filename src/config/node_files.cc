@@ -107,13 +107,19 @@ std::shared_ptr<const Network> read_genesis_file(const fs::path& file) {
   }
 }
 
-DirectoryFeed directory_feed(const NodeConfig& config, const Network& network) {
-  return {.file = config.directory,
-          .url = config.directory_url,
-          .trust = {network.id, config.directory_key},
-          .spare = config.data / "last-good-directory.csv",
-          .between_downloads = Milliseconds{network.genesis.epoch_length} / DirectoryWatch::kDownloadsAnEpoch,
-          .download_mbit = config.http_mbit};
+std::vector<DirectoryFeed> directory_feeds(const NodeConfig& config, const Network* network) {
+  const Milliseconds epoch = network != nullptr ? network->genesis.epoch_length : Seconds{};
+  std::vector<DirectoryFeed> feeds;
+  for (const DirectorySource& source : config.directories) {
+    const std::string number = feeds.empty() ? "" : fmt::format("-{}", feeds.size() + 1);
+    feeds.push_back({.file = source.file,
+                     .url = source.url,
+                     .trust = {network != nullptr ? std::optional(network->id) : std::nullopt, source.key},
+                     .spare = config.data / fmt::format("last-good-directory{}.csv", number),
+                     .between_downloads = epoch / DirectoryWatch::kDownloadsAnEpoch,
+                     .download_mbit = config.http_mbit});
+  }
+  return feeds;
 }
 
 }  // namespace driftway

@@ -23,6 +23,6 @@ std::vector<SecretKey> read_keys_of(const NodeConfig& config);  // By relay. No 
 std::shared_ptr<const Network> read_genesis_file(const std::filesystem::path& file);  // Holds encode(genesis).
 // Null if it is newer.
 
-DirectoryFeed directory_feed(const NodeConfig& config, const Network& network);
+std::vector<DirectoryFeed> directory_feeds(const NodeConfig& config, const Network* network);  // Null: for any network.
 
 }  // namespace driftway

@@ -31,8 +31,7 @@ std::string TomlTable::text(std::string_view key) const {
   return *value;
 }
 
-std::filesystem::path TomlTable::path(std::string_view key) const {
-  const std::string value = text(key);
+std::filesystem::path TomlTable::path(std::string_view key, const std::string& value) const {
   if (value.starts_with('~') || value.starts_with('$')) {
     fail(key, fmt::format("only a shell expands {}; write the path in full, or put ./ before it", value.front()));
   }

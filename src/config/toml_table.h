@@ -19,7 +19,8 @@ class TomlTable {
 
   bool has(std::string_view key) const { return table_.contains(key); }
   std::string text(std::string_view key) const;
-  std::filesystem::path path(std::string_view key) const;      // From the folder that holds the file.
+  std::filesystem::path path(std::string_view key) const { return path(key, text(key)); }
+  std::filesystem::path path(std::string_view key, const std::string& value) const;  // From the file's folder.
   std::vector<std::string> texts(std::string_view key) const;  // One string, a list of them, or absent.
   double number(std::string_view key) const;
   std::uint32_t whole(std::string_view key, std::uint32_t least, std::uint32_t most) const;

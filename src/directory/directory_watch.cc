@@ -11,6 +11,9 @@
 namespace driftway {
 namespace {
 
+// Without a bound, one maintainer of several could use up a node's memory.
+constexpr std::size_t kLargestCopyBytes = 200 * kMostRelays;
+
 std::string through_signed_line(std::string_view text) {
   const std::size_t mark = text.find('#');
   return std::string(text.substr(0, mark + first_line_size(text.substr(mark))));
@@ -47,11 +50,6 @@ bool may_have_lost_rows(const std::vector<std::string>& old_order, EmptyLines be
 
 DirectoryWatch::DirectoryWatch(DirectoryFeed feed, Now now, const std::stop_token& stop)
     : feed_(std::move(feed)), seen_(stamp()), answered_at_(now.steady) {
-  if (feed_.file.empty() && feed_.url.empty()) {
-    directory_ = std::make_shared<const Directory>();
-    read_ = seen_;
-    return;
-  }
   take_spare();
   if (feed_.url.empty()) {
     read(now.wall);
@@ -84,6 +82,7 @@ void DirectoryWatch::take_spare() {
 }
 
 void DirectoryWatch::take(std::string_view text, const std::string& name, WallTime now) {
+  if (text.size() > kLargestCopyBytes) throw Error("{} is longer than {} bytes", name, kLargestCopyBytes);
   const Digest hash = hash_bytes("directory text", bytes_of(text));
   if (hash == kept_text_) return;
   DirectoryCopy fresh = parse_directory(text, name, feed_.trust);

@@ -14,7 +14,7 @@ namespace driftway {
 inline constexpr const char* kPatchSuffix = ".patch";
 
 struct DirectoryFeed {
-  std::filesystem::path file;  // This or the next. With neither, the directory is empty and never changes.
+  std::filesystem::path file;  // This or the next.
   Url url;
   DirectoryTrust trust;
   // Each good copy is kept here. It serves a start at which the source is bad, and shows which editions are older.

@@ -9,50 +9,54 @@ namespace {
 
 constexpr Seconds kBetweenPolls{1};
 constexpr Seconds kLongestRead{2};
-constexpr Seconds kHungAfter{10};
 
 }  // namespace
 
 DirectoryThread::DirectoryThread(const DirectoryFeed& feed)
-    : when_late_(feed.url.empty() ? "a read of the file does not return"
+    : feed_(feed),
+      when_late_(feed.url.empty() ? fmt::format("a read of {} does not return", feed.file.string())
                                   : fmt::format("{} has given no whole answer for an epoch", feed.url)) {
-  const auto has_read = std::make_shared<std::promise<void>>();
-  std::future<void> first_read = has_read->get_future();
-  std::packaged_task<void(const std::stop_token&)> follow(
-      [shared = shared_, feed, has_read](const std::stop_token& stop) {
-        std::optional<DirectoryWatch> watch;
-        try {
-          watch.emplace(feed, SystemClock().now(), stop);
-        } catch (const std::exception&) {
-          has_read->set_exception(std::current_exception());
-          throw;
-        }
-        for (bool is_first = true; !stop.stop_requested(); is_first = false) {
-          if (!is_first) watch->poll(SystemClock().now(), stop);
-          std::unique_lock lock(shared->mutex);
-          shared->reading = {watch->directory(), watch->problem(), watch->edition()};
-          shared->late_at = SystemClock().now().steady + kHungAfter;
-          if (!feed.url.empty()) shared->late_at = std::max(shared->late_at, watch->excused_until());
-          if (is_first) has_read->set_value();
-          lock.unlock();
-          rest(stop, kBetweenPolls);
-        }
-      });
-  ended_ = follow.get_future();
-  thread_ = std::jthread(std::move(follow));
-  if (!feed.url.empty() || first_read.wait_for(kHungAfter) == std::future_status::ready) {
-    first_read.get();
-    return;
+  std::packaged_task<void(const std::stop_token&)> task(
+      [shared = shared_, feed](const std::stop_token& stop) { follow(*shared, feed, stop); });
+  ended_ = task.get_future();
+  thread_ = std::jthread(std::move(task));
+}
+
+void DirectoryThread::follow(Shared& shared, const DirectoryFeed& feed, const std::stop_token& stop) {
+  const auto publish = [&](Reading reading, SteadyTime excused_until) {
+    const std::scoped_lock lock(shared.mutex);
+    shared.reading = std::move(reading);
+    shared.has_tried = true;
+    shared.late_at = std::max(SystemClock().now().steady + kHungAfter, feed.url.empty() ? SteadyTime{} : excused_until);
+  };
+  std::optional<DirectoryWatch> watch;
+  while (!watch) {
+    try {
+      watch.emplace(feed, SystemClock().now(), stop);
+    } catch (const Error& cause) {
+      publish({.problem = cause.what()}, SteadyTime::max());
+      if (!rest(stop, feed.url.empty() ? kBetweenPolls : feed.between_downloads)) return;
+    }
   }
+  for (;; watch->poll(SystemClock().now(), stop)) {
+    publish({watch->directory(), watch->problem(), watch->edition()}, watch->excused_until());
+    if (!rest(stop, kBetweenPolls)) return;
+  }
+}
+
+std::optional<DirectoryThread::Reading> DirectoryThread::first_reading() {
+  if (ended_.wait_for(Seconds{}) == std::future_status::ready) ended_.get();  // Throws what ended it.
+  const std::scoped_lock lock(shared_->mutex);
+  if (shared_->has_tried) return shared_->reading;
+  if (!feed_.url.empty() || SystemClock().now().steady < started_at_ + kHungAfter) return std::nullopt;
+  shared_->has_tried = true;
   try {
-    DirectoryCopy spare = parse_directory(read_file(feed.spare), feed.spare.string(), feed.trust);
-    const std::scoped_lock lock(shared_->mutex);
-    if (shared_->reading.directory) return;
-    shared_->reading = {std::make_shared<const Directory>(std::move(spare.directory)), "", spare.edition};
+    DirectoryCopy spare = parse_directory(read_file(feed_.spare), feed_.spare.string(), feed_.trust);
+    shared_->reading = {std::make_shared<const Directory>(std::move(spare.directory)), when_late_, spare.edition};
   } catch (const Error&) {
-    thread_.detach();
-    throw Error("a read of {} does not return", feed.file.string());
+    shared_->reading = {.problem = when_late_};
   }
+  return shared_->reading;
 }
 
 DirectoryThread::~DirectoryThread() {

@@ -50,8 +50,8 @@ NodeSettings settings_of(const NodeConfig& config) {
 
 Driver::Driver(const NodeConfig& config, Environment& environment)
     : environment_(environment),
-      directory_thread_(directory_feed(config, *environment.network)),
-      directory_{directory_thread_.latest().directory},
+      followed_directory_(directory_feeds(config, environment.network.get())),
+      directory_{followed_directory_.latest().directory},
       commits_(*environment.store),
       committer_(*environment.store, [this](std::exception_ptr cause) {
         inbox_.send([failure = std::move(cause)] {
@@ -216,7 +216,7 @@ void Driver::log_probe_warning() {
 }
 
 void Driver::check_directory() {
-  const DirectoryThread::Reading before = std::exchange(directory_, directory_thread_.latest());
+  const FollowedDirectory::Reading before = std::exchange(directory_, followed_directory_.latest());
   if (directory_.problem != before.problem && !directory_.problem.empty()) {
     ++counters_["directory_errors"];
     spdlog::warn("keeping the last good directory: {}", directory_.problem);
@@ -239,7 +239,7 @@ void Driver::check_former_port() {
 Driver::Snapshot Driver::take_snapshot() const {
   auto view = std::make_shared<NodeView>(protocol_->view());
   view->probe_warning = probes_->warning();
-  view->directory_problem = directory_.problem;
+  if (!directory_.most_are_sound) view->directory_problem = directory_.problem;
   if (const auto& edition = directory_.edition) view->directory_dates = {edition->published_at, edition->valid_until};
   for (const auto& source : counter_sources_) {
     for (const auto& [name, value] : source()) view->counters[name] += value;

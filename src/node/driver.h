@@ -10,7 +10,7 @@
 
 #include "node/channel.h"
 #include "node/committer.h"
-#include "node/directory_thread.h"
+#include "node/followed_directory.h"
 #include "node/former_port.h"
 #include "node/guest_lane.h"
 #include "node/node.h"
@@ -63,8 +63,8 @@ class Driver final : private LinkHandler {
 
   Environment& environment_;
   bool has_begun_ = false;
-  DirectoryThread directory_thread_;
-  DirectoryThread::Reading directory_;  // As the protocol and the log were last told.
+  FollowedDirectory followed_directory_;
+  FollowedDirectory::Reading directory_;  // As the protocol and the log were last told.
   FormerPort former_port_;
   bool listens_at_former_port_ = false;
   CommitQueue commits_;

@@ -210,7 +210,7 @@ TEST(DirectoryFile, NamesTheRowAndColumnOfAMistake) {
 
 TEST(DirectoryWatchTest, TakesASettledChangeAndKeepsTheLastGoodCopy) {
   SmallNetwork network(3);
-  DirectoryWatch watch({.file = network.config.directory, .spare = network.scratch / "spare.csv"}, {});
+  DirectoryWatch watch({.file = network.config.directories.front().file, .spare = network.scratch / "spare.csv"}, {});
   EXPECT_FALSE(watch.poll({}));
 
   network.directory.by_id.erase("relay-0");
@@ -219,16 +219,19 @@ TEST(DirectoryWatchTest, TakesASettledChangeAndKeepsTheLastGoodCopy) {
   EXPECT_TRUE(watch.poll({}));
   EXPECT_FALSE(watch.poll({}));
 
-  fs::remove(network.config.directory);
+  fs::remove(network.config.directories.front().file);
   EXPECT_FALSE(watch.poll({}));
   EXPECT_FALSE(watch.poll({}));
   EXPECT_THAT(watch.problem(), testing::HasSubstr("No such file"));
   EXPECT_EQ(watch.directory()->by_id.size(), 2);
 
-  const DirectoryWatch restarted({.file = network.config.directory, .spare = network.scratch / "spare.csv"}, {});
+  const DirectoryWatch restarted(
+      {.file = network.config.directories.front().file, .spare = network.scratch / "spare.csv"}, {});
   EXPECT_EQ(restarted.directory()->by_id, watch.directory()->by_id);
   EXPECT_EQ(restarted.problem(), watch.problem());
-  EXPECT_THROW(DirectoryWatch({.file = network.config.directory, .spare = network.scratch / "none.csv"}, {}), Error);
+  EXPECT_THROW(
+      DirectoryWatch({.file = network.config.directories.front().file, .spare = network.scratch / "none.csv"}, {}),
+      Error);
 }
 
 class FoundingTest : public testing::Test {

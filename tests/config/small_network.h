@@ -15,7 +15,7 @@ struct SmallNetwork {
     const Endpoint peer = unused_endpoint();
     config = {.genesis = scratch / "genesis.bin",
               .data = scratch / "data",
-              .directory = scratch / "directory.csv",
+              .directories = {{scratch / "directory.csv"}},
               .peer_listen = {peer},
               .local_http = {unused_endpoint()}};
     for (std::uint8_t relay = 0; relay < relays; ++relay) {

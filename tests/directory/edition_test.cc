@@ -2,7 +2,6 @@
 #include "directory/directory_watch.h"
 #include "files/patch.h"
 #include "tests/support/fixtures.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace edition_test {
@@ -126,14 +125,10 @@ TEST_F(Following, RefusesWhatIsNotTheMaintainersNextEditionAlsoAfterARestart) {
   EXPECT_EQ(relays_after(watch, edition_text(2, later)), 2);
 }
 
-TEST_F(Following, OneMaintainerCannotGiveAnIdAKeyThatItsOwnerNeverAskedFor) {
+TEST_F(Following, ACopyThatNoRosterCouldNeedIsRefused) {
   DirectoryWatch watch = start_on(edition_text(3, kNoon));
-  const Directory before = *watch.directory();
-  Directory taken = before;
-  taken.by_id.at("r1").key = maintainer().public_key();
-  const Edition next{kNetwork, kNoon + Seconds{1}, kNoon + Seconds{60}};
-  ASSERT_EQ(relays_after(watch, signed_directory_text(directory_text(taken), next, maintainer())), 3);
-  KNOWN_BUG("the-directorys-maintainer-is-trusted", watch.directory()->by_id == before.by_id);
+  EXPECT_EQ(relays_after(watch, edition_text(4, kNoon + Seconds{1}) + std::string(200 * kMostRelays, '\n')), 3);
+  EXPECT_THAT(watch.problem(), HasSubstr("is longer than"));
 }
 
 TEST_F(Following, ANewKeyIsNotHeldToTheDatesOfTheOldOne) {

@@ -81,7 +81,7 @@ std::string sample_config() {
   const std::vector listen{parse_endpoint("0.0.0.0:7000"), parse_endpoint("[::]:7000")};
   return config_text({.genesis = "genesis",
                       .data = "data",
-                      .directory = "directory.csv",
+                      .directories = {{"directory.csv"}},
                       .peer_listen = listen,
                       .public_http = listen,
                       .local_http = {parse_endpoint("127.0.0.1:7002")},

@@ -4,6 +4,7 @@
 #include "client/refresh.h"
 #include "client/span_delta.h"
 #include "client/table_ledger.h"
+#include "frozen/rule_book/rule_book.h"
 #include "log/receipt.h"
 #include "node/epoch_export.h"
 #include "node/node.h"
@@ -114,8 +115,18 @@ std::vector<Bytes> table_seeds() {
   return seeds;
 }
 
+std::vector<Bytes> genesis_seeds() {
+  std::vector<Bytes> seeds;
+  Genesis genesis = History::get().network->genesis;
+  for (RuleVersion version{1}; version <= kNewestRules; version = version + 1) {
+    genesis.format = genesis_format(version);
+    seeds.push_back(encode(genesis));
+  }
+  return seeds;
+}
+
 void run_genesis(ByteView input) {
-  const auto network = std::make_shared<const Network>(canonical<Genesis>(input));
+  const auto network = std::make_shared<const Network>(canonical<Genesis>(input), every_version());
   const Context first(network, first_state(network->genesis));
   Random random(first.state_hash, "dealing");
   check_founders_keys(network->genesis, "genesis");
@@ -249,8 +260,7 @@ void add_log_targets(Targets& targets) {
   const auto one = [](auto seed) { return [=] { return std::vector<Bytes>{seed()}; }; };
   targets.push_back({"block", block_seeds, run_block, Mutator::mutated<BodyOfEpoch>});
   targets.push_back({"table", table_seeds, run_table, mutate_table});
-  targets.push_back(
-      {"genesis", one([] { return encode(History::get().network->genesis); }), run_genesis, Mutator::mutated<Genesis>});
+  targets.push_back({"genesis", genesis_seeds, run_genesis, Mutator::mutated<Genesis>});
   targets.push_back({"export", one([] { return encode(export_epoch(History::get().network, log(), kSample)); }),
                      run_export, Mutator::mutated<EpochExport>});
   targets.push_back({"receipt", one(receipt_seed), run_receipt, Mutator::mutated<Receipt>});

@@ -28,8 +28,8 @@ void run_keygen(const std::filesystem::path& key_file);
 struct InitOptions {
   std::filesystem::path folder = ".";
   std::filesystem::path data = "data";
-  std::string directory = "directory.csv";  // Or a URL.
-  std::string directory_key;
+  std::vector<std::string> directories{"directory.csv"};  // Or URLs.
+  std::vector<std::string> directory_keys;
   std::filesystem::path key;     // Empty: make one.
   std::string network;           // Empty unless the relay is a founder.
   std::filesystem::path relays;  // CSV of many, instead of the next five.
@@ -51,7 +51,7 @@ struct InitOptions {
 
   Egress egress() const {
     std::vector<Url> named(sources.begin(), sources.end());
-    named.emplace_back(directory);
+    named.insert(named.end(), directories.begin(), directories.end());
     return Egress::of_environment(named);
   }
 };

@@ -12,6 +12,7 @@
 #include "cli/operators/doctor_relays.h"
 #include "cli/operators/free_ports.h"
 #include "config/node_files.h"
+#include "directory/majority.h"
 #include "files/utc_time.h"
 #include "http/client/client.h"
 #include "net/reach.h"
@@ -38,6 +39,21 @@ void require_writable(const std::filesystem::path& path) {
   if (access(path.c_str(), W_OK) == 0) return;
   throw Error("this user cannot write {}: {}. Run `doctor` as the node's user, who must own the folder and its files",
               path.string(), std::generic_category().message(errno));
+}
+
+DirectoryWatch read_once(DirectoryFeed feed, Now now) {
+  feed.writes_spare = false;
+  std::packaged_task<DirectoryWatch()> read([feed, now] {
+    DirectoryWatch watch(feed, now);
+    watch.poll(now);
+    return watch;
+  });
+  std::future<DirectoryWatch> result = read.get_future();
+  std::thread(std::move(read)).detach();
+  if (feed.url.empty() && result.wait_for(kLongestRead) != std::future_status::ready) {
+    throw Error("a read of {} does not return", feed.file.string());
+  }
+  return result.get();
 }
 
 class Doctor {
@@ -79,33 +95,36 @@ class Doctor {
     return fmt::format("network {:?} ({})", network_->genesis.name, to_hex(network_->id));
   }
 
+  // A maintainer's trouble is a failure only if it leaves no majority.
   std::string directory() {
-    if (config_.directory.empty() && config_.directory_url.empty()) return "none is needed without relays";
-    DirectoryFeed feed = network_
-                             ? directory_feed(config_, *network_)
-                             : DirectoryFeed{config_.directory, config_.directory_url, {{}, config_.directory_key}};
-    feed.writes_spare = false;
+    if (config_.directories.empty()) return "none is needed without relays";
+    std::vector<std::shared_ptr<const Directory>> copies;
+    std::vector<std::string> problems;
+    std::string published;
     const Now now = SystemClock().now();
-    std::packaged_task<DirectoryWatch()> read([feed, now] {
-      DirectoryWatch watch(feed, now);
-      watch.poll(now);
-      return watch;
-    });
-    std::future<DirectoryWatch> result = read.get_future();
-    std::thread(std::move(read)).detach();
-    if (feed.url.empty() && result.wait_for(kLongestRead) != std::future_status::ready) {
-      throw Error("a read of {} does not return", config_.directory.string());
+    for (const DirectoryFeed& feed : directory_feeds(config_, network_.get())) {
+      std::shared_ptr<const Directory>& copy = copies.emplace_back();
+      try {
+        const DirectoryWatch watch = read_once(feed, now);
+        copy = watch.directory();
+        if (!watch.problem().empty()) throw Error("{}", watch.problem());
+        const std::optional<Edition>& edition = watch.edition();
+        if (!edition) continue;
+        if (now.wall > edition->valid_until) {
+          throw Error("{}: {}", feed.url.empty() ? feed.file.string() : feed.url.shown(),
+                      stale_directory_words(edition->published_at));
+        }
+        published +=
+            fmt::format("{} {}", published.empty() ? ", published at" : " and", utc_text(edition->published_at));
+      } catch (const Error& cause) {
+        problems.emplace_back(cause.what());
+      }
     }
-    const DirectoryWatch watch = result.get();
-    if (!watch.problem().empty()) throw Error("{}", watch.problem());
-    const Directory& held = directory_.emplace(*watch.directory());
-    std::string relays =
-        fmt::format("{} relays{}", held.by_id.size(),
-                    held.network_size == 0 ? "" : fmt::format(" of the network's {}", held.network_size));
-    const std::optional<Edition>& edition = watch.edition();
-    if (!edition) return relays;
-    if (now.wall > edition->valid_until) throw Error("{}", stale_directory_words(edition->published_at));
-    return fmt::format("{}, published at {}", relays, utc_text(edition->published_at));
+    if (copies.size() - problems.size() < majority_of(copies.size())) throw Error("{}", fmt::join(problems, "; "));
+    const Directory& held = directory_.emplace(listed_by_most(copies));
+    if (!problems.empty()) throw Doubt("most of its maintainers are sound, but {}", fmt::join(problems, "; "));
+    return fmt::format("{} relays{}{}", held.by_id.size(),
+                       held.network_size == 0 ? "" : fmt::format(" of the network's {}", held.network_size), published);
   }
 
   std::string keys() const { return fmt::format("{} different ones", read_keys_of(config_).size()); }

@@ -225,7 +225,7 @@ void tell_next_steps(const InitOptions& options, const WrittenNodes& written) {
   const fs::path folder = made_all ? options.folder / "*" : options.folder;
   std::vector<std::string_view> lacking;
   if (!options.restore) lacking.emplace_back("the network's genesis.bin");
-  if (options.directory == InitOptions().directory) lacking.emplace_back("Driftway's directory.csv");
+  if (options.directories == InitOptions().directories) lacking.emplace_back("Driftway's directory.csv");
   tell("wrote {}{}{}", (folder / "node.toml").string(), made_all ? fmt::format(" ({} new)", written.settings) : "",
        lacking.empty() ? "" : fmt::format(". Put {} beside it", fmt::join(lacking, " and ")));
   if (written.kept_keys != 0) {
@@ -276,7 +276,7 @@ void run_init(const InitOptions& options) {
   }
   doubts.check_addresses(relays);
   if (!options.fleet.empty() && options.machine.empty()) find_on_other_machines(missing, options.folder, key_files);
-  doubts.check_new_keys(listed_already(missing, options.directory));
+  doubts.check_new_keys(listed_already(missing, options.directories));
   if (!options.restore) doubts.settle(options.force);  // The roster has those addresses already.
   WrittenNodes written;
   written.new_keys = supply_keys(missing);

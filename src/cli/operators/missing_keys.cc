@@ -67,17 +67,20 @@ void find_on_other_machines(std::span<MissingKey> missing, const fs::path& fleet
   }
 }
 
-std::vector<std::string> listed_already(std::span<const MissingKey> missing, const fs::path& directory) {
+std::vector<std::string> listed_already(std::span<const MissingKey> missing, std::span<const std::string> directories) {
   std::map<fs::path, std::vector<std::string>> ids_by_copy;
   for (const MissingKey& key : missing) {
-    if (key.found_at.empty()) ids_by_copy[key.folder / directory].push_back(key.id);
+    if (!key.found_at.empty()) continue;
+    for (const std::string& directory : directories) ids_by_copy[key.folder / directory].push_back(key.id);
   }
   std::vector<std::string> listed;
   for (const auto& [copy, ids] : ids_by_copy) {
     if (std::error_code unseen; !fs::is_regular_file(copy, unseen)) continue;
     try {
       const Directory rows = read_directory_file(copy);
-      std::ranges::copy_if(ids, std::back_inserter(listed), [&](const auto& id) { return rows.by_id.contains(id); });
+      std::ranges::copy_if(ids, std::back_inserter(listed), [&](const auto& id) {
+        return rows.by_id.contains(id) && std::ranges::count(listed, id) == 0;
+      });
     } catch (const Error& cause) {
       tell("cannot tell whether these relays have keys already: {}", cause.what());
     }

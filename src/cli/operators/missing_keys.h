@@ -27,7 +27,7 @@ void find_on_other_machines(std::span<MissingKey> missing, const std::filesystem
                             const std::set<std::filesystem::path>& key_files);
 
 // The ids that would get a new key, although their node's copy of the directory lists them. It may have no copy yet.
-std::vector<std::string> listed_already(std::span<const MissingKey> missing, const std::filesystem::path& directory);
+std::vector<std::string> listed_already(std::span<const MissingKey> missing, std::span<const std::string> directories);
 
 // Moves those that were found, and makes the others, which it returns by file. A key is never replaced.
 std::map<std::filesystem::path, SecretKey> supply_keys(std::span<const MissingKey> missing);

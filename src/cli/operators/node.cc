@@ -12,7 +12,7 @@
 #include "config/node_files.h"
 #include "node/data_folder.h"
 #include "node/descriptors.h"
-#include "node/directory_thread.h"
+#include "node/followed_directory.h"
 #include "node/logging.h"
 #include "node/signals.h"
 #include "protocol/resumption.h"
@@ -56,9 +56,9 @@ Environment trusted_environment(const NodeConfig& config, std::optional<Origin> 
 // What would otherwise fail only once the store is made. The node then starts on the directory's spare.
 void check_first_start(const NodeConfig& config) {
   require_free_ports(config);
-  const DirectoryFeed feed = directory_feed(config, *read_genesis_file(config.genesis));
+  const std::vector<DirectoryFeed> feeds = directory_feeds(config, read_genesis_file(config.genesis).get());
   store::make_synced_folder(config.data);
-  const DirectoryThread first_read(feed);
+  const FollowedDirectory first_read(feeds);
 }
 
 }  // namespace

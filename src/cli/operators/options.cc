@@ -42,8 +42,13 @@ void add_init(CLI::App& program) {
   });
   init.option("--dir", options.folder, "DIR", "Where to write node.toml and the keys");
   init.option("--data", options.data, "DIR", "The data folder, relative to --dir");
-  init.option("--directory", options.directory, "FILE|URL", "Where the node finds Driftway's directory");
-  init.option("--directory-key", options.directory_key, "HEX64", "The public key that signs it; a URL needs one");
+  init.app
+      ->add_option("--directory", options.directories,
+                   "Where the node finds Driftway's directory; one for each maintainer")
+      ->type_name("FILE|URL")
+      ->default_str(options.directories.front());
+  init.app->add_option("--directory-key", options.directory_keys, "The public key that signs each; a URL needs one")
+      ->type_name("HEX64");
   init.option("--key", options.key, "FILE", "Use this key instead of making one")->excludes(many, fleet, restore);
   init.option("--network", options.network, "NAME", "For a founder: also write request.csv, signed for this name");
   init.number("--port", options.port, "TCP for peers, and UDP for probes");

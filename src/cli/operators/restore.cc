@@ -9,6 +9,7 @@
 #include "cli/operators/missing_keys.h"
 #include "cli/operators/restored_relays.h"
 #include "config/node_files.h"
+#include "directory/majority.h"
 #include "files/utc_time.h"
 
 namespace driftway {
@@ -85,17 +86,20 @@ SealedFiles files_behind(const Egress& egress, const Statement& statement, std::
 Directory directory_for(const InitOptions& options, const NetworkId& network) {
   NodeConfig config;
   set_directory(config, options);
-  if (config.directory_url.empty() && !std::filesystem::exists(options.folder / config.directory)) return {};
-  const DirectoryFeed feed{.file = config.directory_url.empty() ? options.folder / config.directory : "",
-                           .url = config.directory_url,
-                           .trust = {network, config.directory_key},
-                           .writes_spare = false};
-  try {
-    return *DirectoryWatch(feed, SystemClock().now()).directory();
-  } catch (const Error& cause) {
-    tell("going by the roster alone: {}", cause.what());
-    return {};
+  std::vector<std::shared_ptr<const Directory>> copies;
+  for (const DirectorySource& source : config.directories) {
+    std::shared_ptr<const Directory>& copy = copies.emplace_back();
+    const std::filesystem::path file = source.url.empty() ? options.folder / source.file : "";
+    if (source.url.empty() && !std::filesystem::exists(file)) continue;
+    try {
+      const DirectoryFeed feed{.file = file, .url = source.url, .trust = {network, source.key}, .writes_spare = false};
+      copy = DirectoryWatch(feed, SystemClock().now()).directory();
+    } catch (const Error& cause) {
+      tell("going by the roster{}: {}", config.directories.size() == 1 ? " alone" : " and the other directories",
+           cause.what());
+    }
   }
+  return listed_by_most(copies);
 }
 
 // Other nodes, at addresses of a family that this one has.
@@ -118,14 +122,8 @@ std::vector<Endpoint> draw_seeds(std::span<const RelayConfig> hosted, const Rost
 }  // namespace
 
 void set_directory(NodeConfig& config, const InitOptions& options) {
-  if (!options.directory_key.empty()) {
-    config.directory_key = parse_option("--directory-key", [&] { return from_hex<PublicKey>(options.directory_key); });
-  }
-  if (parse_option("--directory", [&] { return is_directory_url(options.directory, config.directory_key); })) {
-    config.directory_url = options.directory;
-  } else {
-    config.directory = options.directory;
-  }
+  const auto keys = parse_option("--directory-key", [&] { return parse_directory_keys(options.directory_keys); });
+  config.directories = parse_option("--directory", [&] { return directory_sources(options.directories, keys); });
 }
 
 Restored restored_from_keys(const InitOptions& options) {
