@@ -1,6 +1,6 @@
 # The directory's maintainer is a trusted authority
 
-Status: open
+Status: fixed
 
 - **Found by** a model, by reading. Whoever signs or supplies the directory can unlist honest relays, put its own keys under their ids, or list over 15% of its own.
 - **Cause.** A node follows one source. Only the maintainer checks requests and Tor's list, and an edition carries neither.
@@ -19,5 +19,5 @@ Status: open
   So it delays the attack as much as the defence, and makes old and new nodes disagree. A key that the old one has not signed for already starts without standing.
 - **Mended in part.** A Tor relay has one already: its own consensus. [The manual](../../docs/directory.md#trust-no-maintainer) now has a node make its own editions from that, with requests from sites that it need not trust. It takes no new code.
   `faults.directory_feed.a_node_that_makes_its_own_editions_is_not_swayed_by_a_site_of_requests` shows it, and passes on the last release too.
-- **Left.** It is a job in cron that each operator must set up, and the package does not. Networks whose relays are not Tor's have no second source. Following several maintainers, and listing what most of them do, would serve those. It was not built.
-- **Test.** `Following.OneMaintainerCannotGiveAnIdAKeyThatItsOwnerNeverAskedFor`, which is expected to fail.
+- **Fix.** A node follows [several maintainers](../several-maintainers.md), and lists what most of them do. One that names a single maintainer still trusts it, as the two worlds above show that it must.
+- **Test.** `faults.maintainers.one_hostile_of_three_changes_nothing_and_two_who_agree_do`, and `Majority.OneHostileOrAbsentMaintainerOfThreeChangesNothing`.

@@ -2,6 +2,7 @@
 
 import functools
 import http.server
+import json
 import signal
 import threading
 import unittest
@@ -55,7 +56,8 @@ class MaintainersTest(NetworkTest):
         need(lambda: all(node.latest() >= 1 for node in nodes), "the first verdict")
 
         def roster():
-            return sorted(relay["id"] for relay in nodes[0].get("/v1/epochs/latest/verdict").get("relays", []))
+            verdict = json.loads(run(PROGRAM, "fetch", "--checkpoint", self.genesis, "--all", "--format", "json"))
+            return sorted(relay["id"] for relay in verdict["relays"])
 
         # She unlists two, gives a third her own key, and lists a relay of hers, which runs and asks to join.
         intruder = self.follower(founder=False)
