@@ -27,6 +27,12 @@ std::string_view vote_of(const Testimony& testimony) {
   return testimony.supports ? "for" : "against";
 }
 
+Json mute_of(const Testimony& testimony) {
+  constexpr std::array kNames{"", "too-far", "no-witness", "barred", "in-doubt", "unanchored", "distrusted"};
+  if (testimony.ballot.mute == Explanation::Mute::kNone) return {};
+  return kNames.at(std::to_underlying(testimony.ballot.mute));
+}
+
 Json json_of(const Testimony& testimony) {
   const Claim& claim = testimony.partner.claim;
   Json json{{"id", testimony.partner.id},
@@ -37,6 +43,8 @@ Json json_of(const Testimony& testimony) {
             {"rtt_ms", in_ms(testimony.heard)},
             {"own_rtt_ms", in_ms(testimony.told)},
             {"earlier_rtt_ms", testimony.ballot.before ? Json(in_ms(*testimony.ballot.before)) : Json()},
+            {"needed_ms", testimony.ballot.needed ? Json(in_ms(*testimony.ballot.needed)) : Json()},
+            {"mute", mute_of(testimony)},
             {"role", testimony.ballot.juror      ? Json("juror")
                      : testimony.ballot.stranger ? Json("stranger")
                                                  : Json()},
@@ -71,6 +79,22 @@ Json group_of(const Account& account) {
           {"refused", account.group->refused}};
 }
 
+Json proving_of(const Account& account) {
+  constexpr std::array kSteps{"barred",        "no-witness",      "witnesses-in-doubt", "too-slow",
+                              "outvoted",      "provers-refused", "no-address",         "refused",
+                              "earlier-proof", "proved"};
+  if (!account.proving) return {};
+  const Explanation::Proving& proving = *account.proving;
+  return {{"step", kSteps.at(std::to_underlying(proving.step))},
+          {"proved_now", proving.is_proved_now},
+          {"epochs_left", proving.proof_left},
+          {"far_chance", proving.far_percent / 100.0},
+          {"estranged", proving.estranged},
+          {"town_split", proving.town_is_split},
+          {"town_witnesses", proving.town_witnesses},
+          {"town_dissenters", account.dissenters}};
+}
+
 Json json_of(const PastFinding& past) {
   return {{"epoch", past.epoch},
           {"status", to_string(past.status)},
@@ -95,11 +119,18 @@ Json json_of(const std::vector<Item>& items) {
 }  // namespace
 
 Json evidence_json(const Account& account, const LatencyModel& model) {
-  return {{"spell", spell_of(account)},          {"has_proof", has_proof(account)},
-          {"reported", account.reported},        {"witnesses", json_of(account.testimonies)},
-          {"rivals", json_of(account.rivals)},   {"group", group_of(account)},
-          {"objectors", account.objectors},      {"offered", account.offer ? Json(account.offer->is_made) : Json()},
-          {"history", json_of(account.history)}, {"model", json_of(model.knots)}};
+  return {{"spell", spell_of(account)},
+          {"has_proof", has_proof(account)},
+          {"reported", account.reported},
+          {"witnesses", json_of(account.testimonies)},
+          {"rivals", json_of(account.rivals)},
+          {"group", group_of(account)},
+          {"objectors", account.objectors},
+          {"offered", account.offer ? Json(account.offer->is_made) : Json()},
+          {"history", json_of(account.history)},
+          {"model", json_of(model.knots)},
+          {"location", to_string(location_of(account))},
+          {"proving", proving_of(account)}};
 }
 
 }  // namespace driftway

@@ -9,11 +9,22 @@
 namespace driftway {
 
 struct Explanation {
-  // One partner's part in the vote.
+  // Why a partner could not have proved the claim, however quick its answer.
+  enum class Mute : std::uint8_t {
+    kNone,
+    kTooFar,
+    kNoWitness,
+    kBarred,      // It is offline or rejected.
+    kInDoubt,     // It is estranged, or the town is split.
+    kUnanchored,  // Its own place is not proved closely enough.
+    kDistrusted   // The proof hears it, and the fitted part does not.
+  };
+
+  // One partner's part in the vote, or from version 5 on in the proof.
   struct Ballot {
     bool believed = false;     // It is a witness whose own claim stands.
-    std::uint32_t weight = 0;  // On the first of `rivals`. 0 if it is not placed to tell that place from the claim.
-    bool supports = false;     // The pair was too quick for the relay to be at that rival.
+    std::uint32_t weight = 0;  // 0 if it is not placed to tell the claim from the first of `rivals`, or to prove it.
+    bool supports = false;     // The pair was too quick for the relay to be at that rival, or far off at all.
 
     // From version 3 on.
     bool juror = false;
@@ -21,6 +32,42 @@ struct Explanation {
     bool beats_light = false;            // By the partner's report.
     std::optional<Microseconds> before;  // The pair's least time in earlier epochs, if it was kept.
     bool slower = false;                 // Than that, by more than queues explain.
+
+    // From version 5 on.
+    bool in_town = false;
+    Mute mute = Mute::kNone;
+    std::optional<Microseconds> needed;  // The slowest time that proves the claim. Only if kNone or kDistrusted.
+  };
+
+  // How a claim fared under version 5, which has no rivals, obstacle or past.
+  struct Proving {
+    // The step at which it ended.
+    enum class Step : std::uint8_t {
+      kBarred,  // Its `reason` says why.
+      kNoWitness,
+      kWitnessesInDoubt,
+      kTooSlow,
+      kOutvoted,        // Some answers were quick enough, and too few others agree.
+      kProversRefused,  // The proof admits it, but only by witnesses whom the fitted part does not believe.
+      kNoAddress,       // It admits it, but too few of those witnesses timed any one address.
+      kRefused,         // It admits it, and the fitted part does not believe the claim.
+      kEarlierProof,
+      kProved
+    };
+
+    Step step = Step::kBarred;
+    bool is_proved_now = false;    // In this epoch, with every witness believed.
+    std::uint8_t proof_left = 0;   // Later epochs in which it can stand on its last proof.
+    std::uint8_t far_percent = 0;  // The fitted part's chance that it is over 1,000 km from its claim.
+    Microseconds line{};           // The least by which any of its pairs is slower than the fastest curve.
+
+    bool estranged = false;
+    bool town_is_split = false;
+    std::uint32_t town_witnesses = 0;
+    std::vector<RelayIndex> town_dissenters;
+
+    std::uint8_t streak = 0;     // Epochs proved in a row, with this one.
+    std::uint8_t probation = 0;  // The streak that a witness needs.
   };
 
   // A far place that the claim must be told from.
@@ -31,7 +78,7 @@ struct Explanation {
     bool ruled_out = false;
   };
 
-  // Witnesses that are quick with each other, and so stand or fall together.
+  // Witnesses that are quick with each other, and so stand or fall together. In version 5, a town's main party.
   struct Group {
     enum class Charge : std::uint8_t { kDissent, kRecord, kTooFast, kOdd };
 
@@ -76,6 +123,7 @@ struct Explanation {
   std::optional<Group> group;         // Empty for a relay that is judged alone.
   std::vector<RelayIndex> objectors;  // With kObjection: the witnesses who find a part of its town far too slow.
   std::optional<Past> past;
+  std::optional<Proving> proving;
 };
 
 // All of the relays that an Explanation::Group is about.

@@ -58,6 +58,22 @@ std::vector<Testimony> testimonies_on(const Proceedings& epoch, RelayIndex relay
 
 }  // namespace
 
+// journal/explanations.md has the error rates at this bar and others.
+Location location_of(const Account& account) {
+  constexpr int kLikelyPercent = 93;
+  if (account.finding.status == Status::kVerified) return Location::kNear;
+  if (account.finding.reason == Reason::kContradicted) return Location::kFar;
+  const bool is_timed = account.proving && account.proving->step != Explanation::Proving::Step::kBarred;
+  const bool has_passed = account.finding.reason == Reason::kUnlisted;
+  return is_timed && !has_passed && account.proving->far_percent >= kLikelyPercent ? Location::kLikelyFar
+                                                                                   : Location::kUnknown;
+}
+
+std::string_view to_string(Location location) {
+  constexpr std::array kNames{"near", "far", "likely-far", "unknown"};
+  return kNames.at(std::to_underlying(location));
+}
+
 Account account_in(const Proceedings& epoch, RelayIndex relay, const Explanation& seen) {
   Account account{.relay = epoch.relays[relay.value],
                   .finding = seen.finding,
@@ -67,11 +83,15 @@ Account account_in(const Proceedings& epoch, RelayIndex relay, const Explanation
                   .shares_family = true,
                   .testimonies = testimonies_on(epoch, relay, seen.ballots),
                   .group = seen.group,
-                  .past = seen.past};
+                  .past = seen.past,
+                  .proving = seen.proving};
   for (const Explanation::Rival& rival : seen.rivals) {
     account.rivals.push_back({rival, country_at(account.relay.claim.position, rival)});
   }
-  if (seen.group) {
+  if (seen.proving) {
+    for (const RelayIndex each : seen.proving->town_dissenters)
+      account.dissenters.push_back(epoch.relays[each.value].id);
+  } else if (seen.group) {
     for (const RelayIndex each : seen.group->dissenters) account.dissenters.push_back(epoch.relays[each.value].id);
     for (const RelayIndex each : seen.group->absent) account.absent.push_back(epoch.relays[each.value].id);
   }

@@ -51,14 +51,25 @@ struct Account {
   std::vector<Testimony> testimonies;  // The nearest first.
   std::vector<Rival> rivals;           // The least ruled out first. Empty if the claim was not put to the vote.
   std::optional<Explanation::Group> group;
-  std::vector<std::string> dissenters;  // The ids of the group's.
-  std::vector<std::string> absent;      // Likewise.
+  std::vector<std::string> dissenters;  // The ids of the group's, or from version 5 on of the town's.
+  std::vector<std::string> absent;      // Of the group's.
   std::vector<std::string> objectors;
   std::optional<Explanation::Past> past;
+  std::optional<Explanation::Proving> proving;
   std::vector<PastFinding> history;  // Oldest first, ending with this epoch.
   std::optional<Spell> spell;        // Unless it is verified. It is from the node's history, and the route adds it.
   std::optional<Offer> offer;        // A study has no clients.
 };
+
+// What can be said of where a relay is. A claim that is not verified is seldom shown to be false.
+enum class Location : std::uint8_t {
+  kNear,       // Its claim is verified.
+  kFar,        // It beats light from its claim.
+  kLikelyFar,  // In the opinion of the fitted part, which proves nothing.
+  kUnknown
+};
+Location location_of(const Account& account);
+std::string_view to_string(Location location);
 
 // What was measured in an epoch, of a network or of a study.
 struct Proceedings {

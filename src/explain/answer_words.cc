@@ -1,16 +1,16 @@
 #include "explain/narration.h"
+#include "explain/proving_words.h"
 
 namespace driftway::narration {
 namespace {
-
-constexpr const char* kNewClaimCost = "A new claim starts again without standing.";
 
 class AnswerTeller : Teller {
  public:
   using Teller::Teller;
 
   void answer() {
-    const std::string claim = fmt::format("{} ({})", name_of(claim_.country), text_of(claim_.position));
+    const std::string claim = claim_text();
+    if (turns_on_proving()) return answer_by_proving(account_, words_);
     switch (finding_.reason) {
       case Reason::kSupported:
         if (std::ranges::all_of(account_.rivals, &Rival::ruled_out) || !account_.group) {
@@ -31,7 +31,8 @@ class AnswerTeller : Teller {
                was_passed_over() ? "Too few of its partners asked it" : "Its line was probably congested");
         break;
       case Reason::kContradicted:
-        if (account_.past || count(finds_too_fast) > count(finds_too_slow)) return answer_too_fast("Rejected", claim);
+        if (account_.past || account_.proving || count(finds_too_fast) > count(finds_too_slow))
+          return answer_too_fast("Rejected", claim);
         say("Rejected: by the weight of the witnesses who can tell, it answers too slowly to be at its claim, {}.",
             claim);
         advise_on_slowness();
@@ -77,6 +78,14 @@ class AnswerTeller : Teller {
   }
 
  private:
+  // Otherwise the answer is the same in every version.
+  bool turns_on_proving() const {
+    if (!account_.proving) return false;
+    if (finding_.reason == Reason::kSupported || finding_.reason == Reason::kContested) return true;
+    const bool is_unproved = finding_.reason == Reason::kInconclusive || finding_.reason == Reason::kTooFewWitnesses;
+    return is_unproved && !account_.testimonies.empty() && !is_mostly_too_fast() && !was_passed_over();
+  }
+
   // Most of its partners did not ask it, or those who did not weigh more than those who object.
   bool was_passed_over() const {
     double lead = 0;
@@ -199,17 +208,6 @@ class AnswerTeller : Teller {
         "Some probes do reach it. Look for an outage between its network and the rest, or a firewall that lets only "
         "some UDP in or out. Each of its addresses must work: {}. Being offline costs no standing.",
         to_string(account_.relay.addresses));
-  }
-
-  void advise_on_claim() {
-    advise("Check `lat` and `lon` in node.toml against where the machine really is. {}", kNewClaimCost);
-  }
-
-  void advise_on_slowness() {
-    advise_on_claim();
-    advise(
-        "If they are right, look for what delays its packets: a tunnel or VPN, a traffic scrubber, a full or slow "
-        "line, or a provider that hands traffic over in a far city. Try traceroute to the nearest witnesses.");
   }
 
   void advise_on_loneliness() {

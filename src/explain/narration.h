@@ -1,10 +1,31 @@
 // What the parts that put an account into words have in common.
 #pragma once
 
+#include <fmt/format.h>
+
 #include "explain/words.h"
 #include "geo/zone_map.h"
 
 namespace driftway::narration {
+
+inline constexpr std::size_t kMostNamed = 6;
+inline constexpr const char* kNewClaimCost = "A new claim starts again without standing.";
+
+inline double in_ms(Microseconds time) { return std::chrono::duration<double, std::milli>(time).count(); }
+
+inline std::string some_of(std::vector<std::string> names) {
+  const std::size_t left_out = names.size() - std::min(names.size(), kMostNamed);
+  names.resize(names.size() - left_out);
+  if (left_out > 0) names.push_back(fmt::format("{} more", left_out));
+  const std::string last = std::move(names.back());
+  names.pop_back();
+  return names.empty() ? last : fmt::format("{} and {}", fmt::join(names, ", "), last);
+}
+
+inline std::string some_ids(std::vector<std::string> ids) {
+  for (std::string& id : ids) id = fmt::format("{:?}", id);
+  return some_of(std::move(ids));
+}
 
 inline std::string name_of(Country country) {
   return std::string(is_country(country) ? country_name(country) : country.text());
@@ -58,6 +79,19 @@ class Teller {
 
   std::ptrdiff_t jurors() const {
     return count([](const Testimony& each) { return each.ballot.juror && each.heard.asked(); });
+  }
+
+  std::string claim_text() const { return fmt::format("{} ({})", name_of(claim_.country), text_of(claim_.position)); }
+
+  void advise_on_claim() {
+    advise("Check `lat` and `lon` in node.toml against where the machine really is. {}", kNewClaimCost);
+  }
+
+  void advise_on_slowness() {
+    advise_on_claim();
+    advise(
+        "If they are right, look for what delays its packets: a tunnel or VPN, a traffic scrubber, a full or slow "
+        "line, or a provider that hands traffic over in a far city. Try traceroute to the nearest witnesses.");
   }
 
   bool is_vetoed() const { return finding_.reason == Reason::kContested && account_.group && !account_.group->refused; }

@@ -52,7 +52,11 @@ void tell_of_changes(const Account& account, Words& words) {
 
 void tell_of_probation(const Account& account, Words& words) {
   if (account.witness) return;
-  if (!account.past) {
+  if (account.proving) {
+    words.summary.push_back(
+        fmt::format("It is not a witness for others. That takes being proved for {} epochs in a row, and it has {}.",
+                    account.proving->probation, account.proving->streak));
+  } else if (!account.past) {
     words.summary.emplace_back("It is not a witness for others. That takes being verified for some epochs in a row.");
   } else if (account.past->streak < account.past->probation) {
     words.summary.push_back(

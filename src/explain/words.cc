@@ -8,28 +8,11 @@
 #include "audit/shown_estimate.h"
 #include "explain/narration.h"
 #include "explain/past_words.h"
+#include "explain/proving_words.h"
 
 namespace driftway {
 namespace narration {
 namespace {
-
-constexpr std::size_t kMostNamed = 6;
-
-double in_ms(Microseconds time) { return std::chrono::duration<double, std::milli>(time).count(); }
-
-std::string some_of(std::vector<std::string> names) {
-  const std::size_t left_out = names.size() - std::min(names.size(), kMostNamed);
-  names.resize(names.size() - left_out);
-  if (left_out > 0) names.push_back(fmt::format("{} more", left_out));
-  const std::string last = std::move(names.back());
-  names.pop_back();
-  return names.empty() ? last : fmt::format("{} and {}", fmt::join(names, ", "), last);
-}
-
-std::string some_ids(std::vector<std::string> ids) {
-  for (std::string& id : ids) id = fmt::format("{:?}", id);
-  return some_of(std::move(ids));
-}
 
 // Those with a town nearest to the position come first.
 std::vector<Country> likeliest_first(std::vector<Country> countries, Position position) {
@@ -57,18 +40,11 @@ class Narrator : Teller {
 
   void tell() {
     tell_answer(account_, words_);
+    if (account_.proving) tell_location(account_, words_);
     tell_offer();
     say_since_when();
     describe_proof();
-    tell_of_changes(account_, words_);
-    describe_group();
-    if (!account_.objectors.empty())
-      say("Witnesses who find some relays of its town far too slow: {}.", some_ids(account_.objectors));
-    count_witnesses();
-    name_objectors("fast", finds_too_fast);
-    name_objectors("slow", finds_too_slow);
-    quote_chief_witness();
-    list_rivals();
+    account_.proving ? tell_of_proving(account_, words_) : tell_of_vote();
     give_estimate();
   }
 
@@ -85,6 +61,19 @@ class Narrator : Teller {
   }
 
  private:
+  // Up to version 4.
+  void tell_of_vote() {
+    tell_of_changes(account_, words_);
+    describe_group();
+    if (!account_.objectors.empty())
+      say("Witnesses who find some relays of its town far too slow: {}.", some_ids(account_.objectors));
+    count_witnesses();
+    name_objectors("fast", finds_too_fast);
+    name_objectors("slow", finds_too_slow);
+    quote_chief_witness();
+    list_rivals();
+  }
+
   static std::string evidence_text(Basis basis, std::uint16_t within_km) {
     if (basis == Basis::kNone) return "no proof of its own";
     return fmt::format("the basis `{}`, within {} km", to_string(basis), within_km);

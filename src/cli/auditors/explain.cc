@@ -21,14 +21,16 @@ double number(const Json& json, const char* field) { return json.at(field).get<d
 // As the page rounds: never 100 unless it is all.
 long percent(double share) { return std::min(std::lround(100 * share), share < 1 ? 99L : 100L); }
 
-std::string witness_line(const Json& witness) {
+// From version 5 on, the time that would prove the claim says more than the weight.
+std::string witness_line(const Json& witness, bool is_proving) {
   const auto time = [&](const char* field, const char* otherwise) {
     return witness.at(field).is_number() ? fmt::format("{:.1f}", std::round(10 * number(witness, field)) / 10)
                                          : otherwise;
   };
-  return fmt::format("  {:>6}  {:>11}  {:>10}  {:>14}  {:>5}%  {:<12}  {} {:?}\n", number(witness, "distance_km"),
+  return fmt::format("  {:>6}  {:>11}  {:>10}  {:>14}  {:>9}  {:<12}  {} {:?}\n", number(witness, "distance_km"),
                      time("rtt_ms", witness.at("asked") == true ? "no answer" : "-"), time("own_rtt_ms", "-"),
-                     time("fastest_ms", "-") + " to " + time("slow_ms", "-"), percent(number(witness, "weight")),
+                     time("fastest_ms", "-") + " to " + time("slow_ms", "-"),
+                     is_proving ? time("needed_ms", "-") : fmt::format("{}%", percent(number(witness, "weight"))),
                      words(witness, "vote"), words(witness, "country"), words(witness, "id"));
 }
 
@@ -43,8 +45,10 @@ std::string witness_table(const Json& explanation, bool all) {
   if (const Json& rivals = explanation.at("rivals"); !rivals.empty()) {
     text += fmt::format(", and their votes for the claim over {}", words(rivals.front(), "place"));
   }
-  text += "\n      km   witness ms    relay ms        usual ms  weight  vote          witness\n";
-  for (const Json& witness : std::span(witnesses).first(shown)) text += witness_line(witness);
+  const bool is_proving = !explanation.value("proving", Json()).is_null();
+  text += fmt::format("\n      km   witness ms    relay ms        usual ms  {:>9}  vote          witness\n",
+                      is_proving ? "needed ms" : "weight");
+  for (const Json& witness : std::span(witnesses).first(shown)) text += witness_line(witness, is_proving);
   if (shown < witnesses.size()) text += fmt::format("  and {} more, which --all shows\n", witnesses.size() - shown);
   return text;
 }
@@ -111,8 +115,8 @@ std::string explanation_text(const Json& explanation, bool all) {
 
 // A row for each partner, or else for each relay at the address. One that has neither still has its row.
 std::string explanation_csv(const Json& explanation) {
-  constexpr std::array kOfWitness{"id",         "country",    "distance_km", "asked",  "rtt_ms",
-                                  "own_rtt_ms", "fastest_ms", "slow_ms",     "weight", "vote"};
+  constexpr std::array kOfWitness{"id",         "country", "distance_km", "asked", "rtt_ms",    "own_rtt_ms",
+                                  "fastest_ms", "slow_ms", "weight",      "vote",  "needed_ms", "mute"};
   Json relays = explanation.value("at_address", Json::array());
   if (relays.empty()) relays.push_back(explanation.at("finding"));
   if (relays.front().is_null()) {

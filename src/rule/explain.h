@@ -1,0 +1,15 @@
+// Why each claim got its finding. It decides nothing and repeats none of the rule: it reads the hearing, and asks the
+// proof what other times would have done.
+#pragma once
+
+#include "audit/explanation.h"
+#include "rule/weights.h"
+
+namespace driftway::rule5 {
+
+// Judges the epoch once, and then answers for any relay in well under a millisecond, from any thread. The draw and the
+// measurements must outlive the result. Throws Error if the epoch is incomplete.
+Explainer explain(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, const Draw& drawn,
+                  const Measurements& measurements, Epoch epoch);
+
+}  // namespace driftway::rule5
