@@ -14,7 +14,7 @@ struct Explanation {
     kNone,
     kTooFar,
     kNoWitness,
-    kBarred,      // It is offline or rejected.
+    kBarred,      // It is offline, unlisted or rejected.
     kInDoubt,     // It is estranged, or the town is split.
     kUnanchored,  // Its own place is not proved closely enough.
     kDistrusted   // The proof hears it, and the fitted part does not.
@@ -43,7 +43,8 @@ struct Explanation {
   struct Proving {
     // The step at which it ended.
     enum class Step : std::uint8_t {
-      kBarred,  // Its `reason` says why.
+      kBarred,   // Its `reason` says why.
+      kResting,  // It is back after long, and had only a few partners.
       kNoWitness,
       kWitnessesInDoubt,
       kTooSlow,

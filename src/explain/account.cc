@@ -63,7 +63,7 @@ Location location_of(const Account& account) {
   constexpr int kLikelyPercent = 93;
   if (account.finding.status == Status::kVerified) return Location::kNear;
   if (account.finding.reason == Reason::kContradicted) return Location::kFar;
-  const bool is_timed = account.proving && account.proving->step != Explanation::Proving::Step::kBarred;
+  const bool is_timed = account.proving && account.proving->step > Explanation::Proving::Step::kResting;
   const bool has_passed = account.finding.reason == Reason::kUnlisted;
   return is_timed && !has_passed && account.proving->far_percent >= kLikelyPercent ? Location::kLikelyFar
                                                                                    : Location::kUnknown;

@@ -81,6 +81,7 @@ class AnswerTeller : Teller {
   // Otherwise the answer is the same in every version.
   bool turns_on_proving() const {
     if (!account_.proving) return false;
+    if (account_.proving->step == Explanation::Proving::Step::kResting) return true;
     if (finding_.reason == Reason::kSupported || finding_.reason == Reason::kContested) return true;
     const bool is_unproved = finding_.reason == Reason::kInconclusive || finding_.reason == Reason::kTooFewWitnesses;
     return is_unproved && !account_.testimonies.empty() && !is_mostly_too_fast() && !was_passed_over();

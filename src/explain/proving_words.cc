@@ -82,6 +82,10 @@ class ProvingTeller : Teller {
         return advise(
             "If they are right, keep it running. The doubt ends when the town's witnesses agree, or when "
             "another town proves them.");
+      case Step::kResting:
+        say("Unverified: it is back after a long absence, and had only enough partners to show that. It claims {}.",
+            claim);
+        return advise("Keep it running. It is judged from the next epoch on.");
       case Step::kNoWitness:
       case Step::kBarred:
         return answer_no_witness(claim);
@@ -108,7 +112,7 @@ class ProvingTeller : Teller {
 
   void tell_evidence() {
     if (proving_.step != Step::kProved) quote("Answers that beat light", is_too_fast);
-    if (proving_.step == Step::kBarred) return count_partners();
+    if (proving_.step <= Step::kResting) return count_partners();
     quote("Answers that were quick enough", proves);
     if (proving_.step != Step::kProved) {
       quote("Quick answers to witnesses whom the fitted part does not believe", is_distrusted);

@@ -1,5 +1,6 @@
 #include "log/version5.h"
 
+#include "rule/explain.h"
 #include "rule/inherit.h"
 
 namespace driftway {
@@ -120,6 +121,13 @@ Rules fifth_rules(const rule5::Weights& weights, const Digest& name) {
             for (const rule5::Standing& standing : judgement.standings)
               assessment.standings.push_back(kept_after(hearing, standing));
             return assessment;
+          },
+      .explain =
+          [&weights](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& drawn,
+                     const Measurements& measurements, Epoch epoch) {
+            std::vector<rule5::Subject> subjects = rule5::subjects_of(auditees);
+            rule5::Draw own = rule5::draw_of(drawn, subjects);
+            return rule5::explain(parameters.model, weights, std::move(subjects), std::move(own), measurements, epoch);
           },
       .ignores_replaced_relays = true,
       .weights = name};

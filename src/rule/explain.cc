@@ -31,14 +31,15 @@ std::uint8_t percent_of(std::int16_t log_odds) {
 
 class Transcript {
  public:
-  Transcript(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, const Draw& drawn,
+  Transcript(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, Draw drawn,
              const Measurements& measurements, Epoch epoch)
       : subjects_(std::move(subjects)),
-        evidence_(model, subjects_, drawn, measurements),
+        draw_(std::move(drawn)),
+        evidence_(model, subjects_, draw_, measurements),
         hearing_(evidence_, weights),
         admission_(evidence_),
         findings_(findings_of(model, hearing_)),
-        parties_(drawn.towns.size()),
+        parties_(draw_.towns.size()),
         epoch_(epoch) {
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
       if (!evidence_.record(relay).witness) continue;
@@ -114,7 +115,7 @@ class Transcript {
     return {.believed = hearing_.proof.is_believed(partner) && mute != Mute::kInDoubt && mute != Mute::kDistrusted,
             .weight = mute == Mute::kNone ? 1U : 0U,
             .supports = needed && timing.theirs.unmarked().units <= needed->units,
-            .stranger = std::ranges::count(evidence_.draw.strangers[relay], partner) != 0,
+            .stranger = std::ranges::count(draw_.strangers[relay], partner) != 0,
             .beats_light = timing.beats_light(),
             .before = least_before(relay, partner),
             .in_town = evidence_.town_of(partner) == evidence_.town_of(relay),
@@ -132,7 +133,7 @@ class Transcript {
 
   std::optional<Microseconds> least_before(std::uint32_t relay, std::uint32_t partner) const {
     for (const auto [keeper, kept] : {Pair{relay, partner}, Pair{partner, relay}}) {
-      const Draw::Panel& panel = evidence_.draw.panels[keeper];
+      const Draw::Panel& panel = draw_.panels[keeper];
       const std::size_t slot = std::ranges::find(panel, kept) - panel.begin();
       const std::uint8_t least = slot < kSlots ? remembered(evidence_, keeper, slot).least : Slot::kUntimed;
       if (least != Slot::kUntimed) return time_of_code(least) * RoundTrip::kUnit;
@@ -141,7 +142,8 @@ class Transcript {
   }
 
   Step step_of(std::uint32_t relay, std::span<const Explanation::Ballot> ballots) const {
-    if (evidence_.bar(relay)) return Step::kBarred;
+    if (const std::optional<Reason> bar = evidence_.bar(relay))
+      return bar == Reason::kTooFewWitnesses && subjects_[relay].is_resting() ? Step::kResting : Step::kBarred;
     if (hearing_.passes(relay)) return hearing_.proof.proves(relay) ? Step::kProved : Step::kEarlierProof;
     if (hearing_.is_proved(relay)) return Step::kRefused;
     if (hearing_.proof.proves(relay)) return Step::kNoAddress;
@@ -157,6 +159,7 @@ class Transcript {
   }
 
   const std::vector<Subject> subjects_;
+  const Draw draw_;
   const Evidence evidence_;
   const Hearing hearing_;
   const Proof admission_;  // With every witness believed.
@@ -167,11 +170,11 @@ class Transcript {
 
 }  // namespace
 
-Explainer explain(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, const Draw& drawn,
+Explainer explain(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, Draw drawn,
                   const Measurements& measurements, Epoch epoch) {
-  if (!is_complete(drawn.schedule, measurements)) throw Error("epoch {} is incomplete", epoch.value);
+  if (!is_complete(drawn.schedule, measurements, subjects)) throw Error("epoch {} is incomplete", epoch.value);
   const auto transcript =
-      std::make_shared<const Transcript>(model, weights, std::move(subjects), drawn, measurements, epoch);
+      std::make_shared<const Transcript>(model, weights, std::move(subjects), std::move(drawn), measurements, epoch);
   Explainer explainer = [transcript](RelayIndex relay) { return transcript->explain(relay.value); };
   explainer.groups = transcript->whole_groups();
   return explainer;

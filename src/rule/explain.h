@@ -7,9 +7,9 @@
 
 namespace driftway::rule5 {
 
-// Judges the epoch once, and then answers for any relay in well under a millisecond, from any thread. The draw and the
-// measurements must outlive the result. Throws Error if the epoch is incomplete.
-Explainer explain(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, const Draw& drawn,
+// Judges the epoch once, and then answers for any relay in well under a millisecond, from any thread. The measurements
+// must outlive the result. Throws Error if the epoch is incomplete.
+Explainer explain(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, Draw drawn,
                   const Measurements& measurements, Epoch epoch);
 
 }  // namespace driftway::rule5

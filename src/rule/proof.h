@@ -40,7 +40,6 @@ class Proof {
   // How far from its claim the relay can be by this partner's word. Over kProofKm if that proves nothing.
   std::int32_t within_km(std::uint32_t relay, const Timing& timing) const;
   std::int32_t within_km(std::uint32_t relay) const { return within_km_[relay]; }  // By the best word that counts.
-  std::int32_t most_km(std::uint32_t relay) const { return evidence_->record(relay).anchor ? kProofKm : kFirstProofKm; }
   bool proves(std::uint32_t relay) const { return within_km(relay) <= kProofKm; }
 
   std::vector<Record> next_records() const;

@@ -1,1 +1,1 @@
-driftway_test(explain driftway_api driftway_rule)
+driftway_test(explain driftway_api)
