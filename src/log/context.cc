@@ -29,7 +29,7 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
   }
   if (takes_attendance()) {
     const Participation taking_part = participation_of(state);
-    const RollCall roll{state.roster, taking_part.attendance};
+    const Attendees roll{state.roster, taking_part.attendance};
     electorate = electorate_of(state);
     expected = expected_to_report(roll, taking_part.regulars);
     dormant = dormant_relays(roll);

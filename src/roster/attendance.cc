@@ -25,7 +25,7 @@ std::pair<ClaimToAPlace, std::optional<Epoch>> claim_of(const Relay& relay, cons
 }
 
 Participation first_participation(const Roster& roster, std::vector<Attendance> attendance, const Digest& beacon) {
-  const RollCall roll{roster, attendance};
+  const Attendees roll{roster, attendance};
   const std::uint32_t places = places_after_close(0, roll);
   const Bitmap chosen = regulars(roll, places, beacon);
   return {std::move(attendance), chosen, chosen, places};
@@ -48,7 +48,7 @@ std::vector<Attendance> attendance_after_close(std::vector<Attendance> attendanc
 }
 
 // As in most_steady_at_once, the last day counts, so that a bad directory takes no place away.
-std::uint32_t places_after_close(std::uint32_t places, const RollCall& roll) {
+std::uint32_t places_after_close(std::uint32_t places, const Attendees& roll) {
   std::uint32_t taking_part = 0;
   std::array<std::uint32_t, kClosesLookedBack + 1> claimants{};
   for (std::size_t relay = 0; relay < roll.roster.size(); ++relay) {
@@ -60,7 +60,7 @@ std::uint32_t places_after_close(std::uint32_t places, const RollCall& roll) {
   return std::max(std::clamp(places, taking_part, std::ranges::max(claimants)), 1U);
 }
 
-Bitmap regulars(const RollCall& roll, std::uint32_t places, const Digest& beacon) {
+Bitmap regulars(const Attendees& roll, std::uint32_t places, const Digest& beacon) {
   std::vector<std::pair<ClaimToAPlace, std::optional<Epoch>>> claims(roll.roster.size());
   std::ranges::transform(roll.roster, roll.attendance, claims.begin(), claim_of);
   std::vector<std::uint32_t> ranked = Random(beacon, "regulars").permutation(roll.roster.size());
@@ -70,7 +70,7 @@ Bitmap regulars(const RollCall& roll, std::uint32_t places, const Digest& beacon
   return chosen;
 }
 
-Bitmap expected_to_report(const RollCall& roll, const Bitmap& regulars) {
+Bitmap expected_to_report(const Attendees& roll, const Bitmap& regulars) {
   Bitmap expected = regulars;
   for (std::uint32_t relay = 0; relay < roll.roster.size(); ++relay) {
     if (roll.attendance[relay].credit > 0 && is_steady(roll.roster[relay])) expected.add(relay);
@@ -78,7 +78,7 @@ Bitmap expected_to_report(const RollCall& roll, const Bitmap& regulars) {
   return expected;
 }
 
-Bitmap dormant_relays(const RollCall& roll) {
+Bitmap dormant_relays(const Attendees& roll) {
   constexpr std::uint8_t kEpochsToShowLife = 2;
   Bitmap dormant;
   for (std::uint32_t relay = 0; relay < roll.roster.size(); ++relay) {
@@ -112,7 +112,7 @@ Participation Participation::after_block(const Roster& before, const Roster& aft
     if (regulars.has(was) && before[was].entry.key == after[relay].entry.key) next.former_regulars.add(relay);
   }
   next.attendance = attendance_after_close(std::move(next.attendance), reported, places(), beacon);
-  const RollCall roll{after, next.attendance};
+  const Attendees roll{after, next.attendance};
   next.regulars = driftway::regulars(roll, places_after_close(places(), roll), beacon);
   return next;
 }

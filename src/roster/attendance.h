@@ -31,7 +31,7 @@ struct Attendance {
 };
 
 // What these functions read of a state.
-struct RollCall {
+struct Attendees {
   const Roster& roster;
   std::span<const Attendance> attendance;  // By relay.
 };
@@ -42,17 +42,17 @@ std::vector<Attendance> attendance_after_close(std::vector<Attendance> attendanc
                                                std::uint32_t places, const Digest& beacon);
 
 // `roll` is as the close and its block's changes left it. A network begins with a place for each founder.
-std::uint32_t places_after_close(std::uint32_t places, const RollCall& roll);
+std::uint32_t places_after_close(std::uint32_t places, const Attendees& roll);
 
 // Newcomers that report fill any places that the qualified are too few for. The beacon breaks ties.
-Bitmap regulars(const RollCall& roll, std::uint32_t places, const Digest& beacon);
+Bitmap regulars(const Attendees& roll, std::uint32_t places, const Digest& beacon);
 
 // An epoch is complete if over half of these measured. Beside the regulars they are the newcomers who still have
 // credit, since those may be witnesses, and colluders must not be left with a third of them by an outage.
-Bitmap expected_to_report(const RollCall& roll, const Bitmap& regulars);
+Bitmap expected_to_report(const Attendees& roll, const Bitmap& regulars);
 
 // Those without credit, but for the newest, who have had no time to earn any. One saved report wakes a relay.
-Bitmap dormant_relays(const RollCall& roll);
+Bitmap dormant_relays(const Attendees& roll);
 
 // What a state keeps of all this.
 struct Participation {

@@ -42,7 +42,7 @@ class Months {
   bool runs(const Life& life) const { return life.is_listed && hour < life.stops_at; }
   bool is_cut_off(const Life& life) const { return !life.colludes && life.exposure < cut_off; }
   bool is_heard(const Life& life) const { return runs(life) && !life.is_down && !is_cut_off(life); }
-  RollCall roll() const { return {roster, attendance}; }
+  Attendees roll() const { return {roster, attendance}; }
 
   // One that is cut off enrols when that ends.
   void join(bool colludes, int stops_at = kForever) {
