@@ -26,7 +26,7 @@ struct StateFront {
 void check_participation(const State& state, const Digest& electorate) {
   const Participation& taking_part = state.participation.value();
   require(state.takes_attendance() && taking_part.attendance.size() == state.roster.size() &&
-              !taking_part.regulars.empty() &&
+              !taking_part.regulars.empty() && state.roster.size() + taking_part.departed.size() <= Bitmap::kCapacity &&
               std::max(taking_part.regulars.bound(), taking_part.former_regulars.bound()) <= state.roster.size(),
           "the state's attendance is not that of its roster");
   require(electorate_of(state).hash() == electorate, "the state does not begin with the hash of its electorate");
@@ -102,9 +102,12 @@ Participation participation_of(const State& state) {
 
 Electorate electorate_of(const State& state) {
   const Participation taking_part = participation_of(state);
-  Electorate electorate{std::vector<PublicKey>(state.roster.size()), taking_part.regulars, taking_part.former_regulars,
-                        taking_part.places(), taking_part.former_places};
+  Electorate electorate{std::vector<PublicKey>(state.roster.size()), taking_part.regulars, taking_part.former_regulars};
   std::ranges::transform(state.roster, electorate.keys.begin(), [](const Relay& relay) { return relay.entry.key; });
+  for (const PublicKey& key : taking_part.departed) {
+    electorate.former.add(static_cast<std::uint32_t>(electorate.keys.size()));
+    electorate.keys.push_back(key);
+  }
   return electorate;
 }
 

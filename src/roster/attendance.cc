@@ -1,6 +1,7 @@
 #include "roster/attendance.h"
 
 #include <ranges>
+#include <set>
 
 #include "base/random.h"
 #include "roster/listing.h"
@@ -28,7 +29,7 @@ Participation first_participation(const Roster& roster, std::vector<Attendance> 
   const Attendees roll{roster, attendance};
   const std::uint32_t places = places_after_close(0, roll);
   const Bitmap chosen = regulars(roll, places, beacon);
-  return {std::move(attendance), chosen, chosen, places};
+  return {std::move(attendance), chosen, chosen};
 }
 
 }  // namespace
@@ -102,15 +103,24 @@ Participation Participation::at_switch(const Roster& roster, Epoch epoch, const 
 
 Participation Participation::after_block(const Roster& before, const Roster& after, Epoch closed,
                                          const Digest& beacon) const {
-  Participation next{.attendance = std::vector<Attendance>(after.size()), .former_places = places()};
+  Participation next{.attendance = std::vector<Attendance>(after.size())};
   Bitmap reported;
+  Bitmap gone = regulars;
   for (std::uint32_t relay = 0, was = 0; relay < after.size(); ++relay) {
     while (was < before.size() && before[was].id() < after[relay].id()) ++was;
     if (was == before.size() || before[was].id() != after[relay].id()) continue;
     next.attendance[relay] = attendance[was];
     if (after[relay].last_report == closed) reported.add(relay);
-    if (regulars.has(was) && before[was].entry.key == after[relay].entry.key) next.former_regulars.add(relay);
+    if (!regulars.has(was) || before[was].entry.key != after[relay].entry.key) continue;
+    next.former_regulars.add(relay);
+    gone.remove(was);
   }
+  std::set<PublicKey> keys;
+  for (const std::uint32_t was : gone.members()) keys.insert(before[was].entry.key);
+  for (std::uint32_t relay = 0; relay < after.size(); ++relay) {  // A key may have gone to another id.
+    if (keys.erase(after[relay].entry.key) != 0) next.former_regulars.add(relay);
+  }
+  next.departed.assign(keys.begin(), keys.end());
   next.attendance = attendance_after_close(std::move(next.attendance), reported, places(), beacon);
   const Attendees roll{after, next.attendance};
   next.regulars = driftway::regulars(roll, places_after_close(places(), roll), beacon);

@@ -58,8 +58,8 @@ Bitmap dormant_relays(const Attendees& roll);
 struct Participation {
   std::vector<Attendance> attendance;  // By relay.
   Bitmap regulars;                     // One for each place.
-  Bitmap former_regulars;              // The last epoch's, less those that have left or changed their keys.
-  std::uint32_t former_places = 0;
+  Bitmap former_regulars;              // The last epoch's, by where their keys now are in the roster.
+  std::vector<PublicKey> departed;     // The keys of the rest of those, ascending.
 
   static Participation of_founders(const Roster& founders);
   // For the first state of version 5. Each relay that was steady and has ever reported counts as a founder, so that an

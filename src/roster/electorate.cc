@@ -3,10 +3,10 @@
 namespace driftway {
 
 std::uint32_t Electorate::percent_of(const Bitmap& relays) const {
-  const auto share = [&](const Bitmap& regulars, std::uint32_t all) {
-    return all == 0 ? 0 : static_cast<std::uint32_t>(100 * (relays & regulars).count() / all);
+  const auto share = [&](const Bitmap& regulars) {
+    return regulars.empty() ? 0 : static_cast<std::uint32_t>(100 * (relays & regulars).count() / regulars.count());
   };
-  return std::min(share(current, places), share(former, former_places));
+  return std::min(share(current), share(former));
 }
 
 }  // namespace driftway

@@ -8,16 +8,14 @@ namespace driftway {
 
 inline constexpr std::uint32_t kQuorumPercent = 60;
 
-// The regulars (attendance.h) of one epoch, and of the one before. The sets hold places in the roster.
+// The regulars (attendance.h) of one epoch, and of the one before. The sets hold places among the keys.
 //
 // A block changes who the regulars are, and some nodes may not have seen the last one. So a *roster quorum* is 60% of
 // both sets, and any two quorums of neighbouring epochs share 20% of one of them.
 struct Electorate {
-  std::vector<PublicKey> keys;  // The whole roster's.
+  std::vector<PublicKey> keys;  // The whole roster's, and then those of `former` that have since left it.
   Bitmap current;
-  Bitmap former;  // Without relays that have since left, or changed their keys. Their places still count.
-  std::uint32_t places = 0;
-  std::uint32_t former_places = 0;
+  Bitmap former;
 
   bool operator==(const Electorate&) const = default;
   Digest hash() const { return hash_of("electorate", *this); }

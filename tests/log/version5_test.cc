@@ -53,7 +53,7 @@ TEST(Version5, TakesOverWithEveryRelaysStandingAndTheLogRecomputes) {
   upgrade_to(chain, {5});
   const State first = chain.context->state;
   EXPECT_FALSE(State::electorate_hash_in(encode(first))) << "release 0.4.0 seals this state";
-  EXPECT_EQ(chain.context->electorate.places, 20);
+  EXPECT_EQ(chain.context->electorate.current.count(), 20);
   EXPECT_EQ(chain.context->electorate.former, chain.context->electorate.current);
 
   const Outcome outcome = chain.close();
@@ -69,7 +69,7 @@ TEST(Version5, AStateIsRefusedUnlessItsFrontHasItsOwnElectorate) {
   Bytes bytes = encode(state);
   EXPECT_EQ(decode<State>(bytes).participation, state.participation);
   EXPECT_EQ(State::rules_of(bytes), RuleVersion{5});
-  ++bytes.back();  // The former places.
+  ++*std::ranges::search(bytes, electorate_of(state).hash().bytes).begin();
   EXPECT_THAT([&] { decode<State>(bytes); }, ThrowsMessage<Invalid>(HasSubstr("electorate")));
 }
 
@@ -146,7 +146,7 @@ TEST(Version5, ANewClaimStartsAfreshAndKeepsItsPlace) {
   EXPECT_TRUE(chain.context->electorate.current.has(0));
 }
 
-TEST(Version5, ANewKeyHasThePlaceButNotTheOldKeysVoiceInTheFormerElectorate) {
+TEST(Version5, ANewKeyHasThePlaceAndTheOldOneItsSayForOneEpochMore) {
   Chain chain = running_network();
   const Enrolment successor = Enrolment::of(key_of(25), description_of(0));
   const Succession consent = Succession::by(key_of(0), chain.context->scope(Purpose::kSuccession), successor.entry);
@@ -154,8 +154,11 @@ TEST(Version5, ANewKeyHasThePlaceButNotTheOldKeysVoiceInTheFormerElectorate) {
   EXPECT_EQ(standing_of(chain, 0).repute.verified_since, Epoch{1});
   const Electorate& electorate = chain.context->electorate;
   EXPECT_TRUE(electorate.current.has(0));
-  EXPECT_EQ(electorate.former, first_slots(20) - first_slots(1));
-  EXPECT_EQ(electorate.former_places, 20);
+  EXPECT_EQ(electorate.former, first_slots(21) - first_slots(1));
+  EXPECT_EQ(electorate.keys.at(20), key_of(0).public_key());
+  EXPECT_EQ(decode<State>(encode(chain.context->state)).participation, chain.context->state.participation);
+  const Body empty = body_of_living(chain, [](const std::string& /*id*/) { return false; });
+  EXPECT_EQ(electorate_of(chain.close(empty).next).keys.size(), 20);
 }
 
 TEST(Version5, ARelayThatComesBackIsAWitnessWithNoOldProofOrTagAndNoCredit) {
