@@ -34,6 +34,7 @@ struct Context {
   bool takes_reports() const { return state.epoch != Epoch{0} && rules != nullptr; }
   bool has_tickets() const { return rules != nullptr && rules->has_tickets; }
   bool takes_attendance() const { return state.takes_attendance(); }
+  bool has_cofactored_reports() const { return takes_attendance(); }  // See batch.h.
   bool is_retired() const { return state.rules < kOldestRules; }
   bool has_short_tags() const { return rules != nullptr && rules->has_short_tags; }
   bool has_old_form() const { return !has_tickets(); }  // Of its block, as under versions 1 and 2 of the rules.

@@ -1,11 +1,13 @@
 #include "log/parts.h"
 
+#include "log/batch.h"
 #include "log/tickets.h"
 
 namespace driftway {
 namespace {
 
-void check_report(const Context& context, const Part& part) {
+// Checks all but its signature.
+SignedBytes well_formed_report(const Context& context, const Part& part) {
   const auto report = decode<Signed<Report>>(part.bytes);
   const RelayIndex relay = report.body.relay;
   require(context.takes_reports(), "this epoch takes no reports");
@@ -16,7 +18,15 @@ void check_report(const Context& context, const Part& part) {
   require(report.body.round_trips.size() == context.schedule.partners_of(relay).size(),
           "the report does not have one entry for each scheduled partner");
   const ByteView body = ByteView(part.bytes).first(part.bytes.size() - sizeof(Signature));  // Slow to encode again.
-  require(verify(context.state.roster[relay.value].entry.key, context.scope(Purpose::kReport), body, report.signature),
+  return {context.state.roster[relay.value].entry.key, body, report.signature};
+}
+
+// One signature is checked sooner by `verify`, which takes all that honest relays make.
+void check_report(const Context& context, const Part& part) {
+  const SignedBytes report = well_formed_report(context, part);
+  const Scope scope = context.scope(Purpose::kReport);
+  require(verify(report.key, scope, report.payload, report.signature) ||
+              (context.has_cofactored_reports() && all_hold_cofactored(scope, {&report, 1})),
           "the report's signature is not its relay's");
 }
 
@@ -84,6 +94,20 @@ void check_part(const Context& context, Section section, const Part& part) {
       return check_change(context, part);
     case Section::kNonces:
       return context.has_tickets() ? check_ticket(context, part) : check_nonce(context, part);
+  }
+}
+
+void check_reports(const Context& context, std::span<const Part* const> reports) {
+  constexpr std::size_t kBatch = 128;  // More gain little, and no longer fit the cache.
+  for (std::size_t first = 0; first < reports.size(); first += kBatch) {
+    const auto some = reports.subspan(first, std::min(kBatch, reports.size() - first));
+    if (context.has_cofactored_reports()) {
+      std::vector<SignedBytes> batch;
+      for (const Part* report : some) batch.push_back(well_formed_report(context, *report));
+      require(all_hold_cofactored(context.scope(Purpose::kReport), batch), "a report's signature is not its relay's");
+    } else {
+      for (const Part* report : some) check_report(context, *report);
+    }
   }
 }
 
