@@ -61,7 +61,7 @@ Client::Held Client::Visit::take(RefreshFile file, const Step& asked) {
     replace_by(step_for(asked.epochs + 1, true));
   if (!applies()) {  // It is for clients that hold a later statement, and so can do without some signatures.
     std::erase_if(file.handovers, [&](const AggregateHandover& each) {
-      return each.seal.commitments.empty() && !is_held(each.seal.statement);
+      return each.seal.seats.empty() && !is_held(each.seal.statement);
     });
   }
   check(file);

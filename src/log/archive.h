@@ -23,7 +23,8 @@ enum class Table : std::uint8_t {
   kEarlierState,  // See earlier_logs.h.
   kQueue,         // Under epoch 0: since when each roster change has waited.
   kTickets,       // Under epoch 0: each HeldTicket, once a node has run on the store.
-  kLast = kTickets
+  kRestart,       // RestartProof, under its first epoch. Epoch 0 has the Gaps, and in slot 1 the node's Promises.
+  kLast = kRestart
 };
 
 struct Key {

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "log/restarting.h"
+
 namespace driftway {
 namespace {
 
@@ -23,9 +25,9 @@ class WithEpochInHand final : public Archive {
   std::map<Key, std::optional<Bytes>> in_hand_;
 };
 
-Epoch start_of_unbroken_run(const Archive& archive, Epoch last) {
+Epoch start_of_unbroken_run(const Archive& archive, const Gaps& gaps, Epoch last) {
   Epoch start = last;
-  while (start != Epoch{0} && archive.get({Table::kOpenings, start - 1})) start = start - 1;
+  while (start != Epoch{0} && archive.get({Table::kOpenings, gaps.before(start)})) start = gaps.before(start);
   return start;
 }
 
@@ -35,10 +37,10 @@ bool is_still_kept(const Archive& archive, Epoch epoch) {
          (epoch == Epoch{0} || archive.get({Table::kState, epoch}));
 }
 
-State oldest_usable_state(const Network& network, const Archive& archive, Epoch start, Epoch epoch) {
+State oldest_usable_state(const Network& network, const Archive& archive, const Gaps& gaps, Epoch start, Epoch epoch) {
   if (start == Epoch{0}) return first_state(network.genesis);
 
-  while (start < epoch && !archive.get({Table::kState, start})) start = start + 1;
+  while (start < epoch && !archive.get({Table::kState, start})) start = std::min(gaps.after(start), epoch);
   auto state = archive.load_required<State>(Table::kState, start, "state");
   const std::optional<CommitteeKeys> committee = proven_committee(network, archive, start);
   require(committee.has_value(), "a handover to the committee of the stored state is missing");
@@ -49,8 +51,8 @@ State oldest_usable_state(const Network& network, const Archive& archive, Epoch 
   return state;
 }
 
-Outcome replay_up_to(Epoch epoch, const std::shared_ptr<const Network>& network, const Archive& archive, State state,
-                     const std::function<void(const Outcome&)>& progress) {
+Outcome replay_up_to(Epoch epoch, const std::shared_ptr<const Network>& network, const Archive& archive,
+                     const Gaps& gaps, State state, const std::function<void(const Outcome&)>& progress) {
   for (;;) {
     const Context context(network, std::move(state));
     Outcome outcome;
@@ -62,6 +64,11 @@ Outcome replay_up_to(Epoch epoch, const std::shared_ptr<const Network>& network,
     progress(outcome);
     if (context.epoch() == epoch) return outcome;
     state = std::move(outcome.next);
+    const auto crossing =
+        checked_crossing(*network, archive, gaps, {context.epoch(), state.epoch}, context.keys, epoch);
+    if (!crossing) continue;
+    require(crossing->record.base_hash == outcome.statement.hash(), "the restart follows another seal");
+    state = state_after(crossing->record, std::move(state));
   }
 }
 
@@ -93,19 +100,20 @@ Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& 
                   const std::function<void(const Outcome&)>& progress) {
   source.load_required<Seal>(Table::kSeal, epoch, "seal");
   const WithEpochInHand archive(source, epoch);
+  const Gaps gaps = Gaps::of(archive);
   // A running node drops its oldest epochs meanwhile, perhaps faster than they are checked here.
-  for (Epoch reached = start_of_unbroken_run(archive, epoch);;) {
+  for (Epoch reached = start_of_unbroken_run(archive, gaps, epoch);;) {
     try {
-      return replay_up_to(epoch, network, archive, oldest_usable_state(*network, archive, reached, epoch),
+      return replay_up_to(epoch, network, archive, gaps, oldest_usable_state(*network, archive, gaps, reached, epoch),
                           [&](const Outcome& outcome) {
                             if (progress) progress(outcome);
-                            reached = outcome.statement.epoch + 1;
+                            reached = std::min(gaps.after(outcome.statement.epoch), epoch);
                           });
     } catch (const Invalid&) {
       throw;
     } catch (const Error&) {
       if (reached >= epoch || is_still_kept(archive, reached)) throw;
-      reached = std::max(reached + 1, start_of_unbroken_run(archive, epoch));
+      reached = std::clamp(gaps.after(reached), start_of_unbroken_run(archive, gaps, epoch), epoch);
     }
   }
 }

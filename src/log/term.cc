@@ -1,5 +1,7 @@
 #include "log/term.h"
 
+#include "log/restarting.h"
+
 namespace driftway {
 
 Term Term::first_of(const Network& network) {
@@ -11,13 +13,27 @@ Term Term::first_of(const Network& network) {
 }
 
 std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& archive, Epoch from, Epoch to) {
-  return load_handovers<Handover>(genesis.term_epochs, archive, from, to);
+  return load_handovers<Handover>(genesis.term_epochs, archive, from, to, Gaps::of(archive));
 }
 
 std::optional<CommitteeKeys> proven_committee(const Network& network, const Archive& archive, Epoch epoch) {
+  const Gaps gaps = Gaps::of(archive);
   Term term = Term::first_of(network);
-  for (const Handover& handover : load_handovers(network.genesis, archive, {}, epoch)) term.hand_over(handover);
-  return epoch < term.end() ? std::optional(std::move(term.committee)) : std::nullopt;
+  const auto cross_to = [&](Epoch later) {
+    while (later >= term.end()) {
+      auto crossing = checked_crossing(network, archive, gaps, {term.start, term.end()}, term.committee, later);
+      if (!crossing) return false;
+      term.start = crossing->record.first_epoch();
+      term.committee = std::move(crossing->committee);
+    }
+    return true;
+  };
+  for (const Handover& handover : load_handovers<Handover>(term.epochs, archive, {}, epoch, gaps)) {
+    if (!cross_to(handover.seal.statement.epoch)) return std::nullopt;
+    const bool is_base = gaps.that_skips(term.end()) != nullptr;  // Then its successor sealed an orphan at most.
+    if (!is_base || epoch < term.end() + term.epochs) term.hand_over(handover);
+  }
+  return cross_to(epoch) ? std::optional(std::move(term.committee)) : std::nullopt;
 }
 
 }  // namespace driftway

@@ -2,7 +2,7 @@
 // format: one with a `seal`, a `successor` and a `check`.
 #pragma once
 
-#include "log/archive.h"
+#include "log/gaps.h"
 
 namespace driftway {
 
@@ -30,12 +30,15 @@ struct Term {
   }
 };
 
-// Unchecked. Those from the term of `from` to that of `to`, as far as the archive has them.
+// Unchecked. Those from the term of `from` to that of `to`, as far as the archive has them. A term whose
+// last epoch a restart has skipped has none.
 template <typename AnyHandover>
-std::vector<AnyHandover> load_handovers(std::uint32_t term_epochs, const Archive& archive, Epoch from, Epoch to) {
+std::vector<AnyHandover> load_handovers(std::uint32_t term_epochs, const Archive& archive, Epoch from, Epoch to,
+                                        const Gaps& gaps = {}) {
   std::vector<AnyHandover> handovers;
   for (std::uint32_t term = from.value / term_epochs + 1; term <= to.value / term_epochs; ++term) {
     const Epoch start{term * term_epochs};
+    if (gaps.that_skips(start - 1) != nullptr) continue;
     auto seal = archive.load<decltype(AnyHandover::seal)>(Table::kSeal, start - 1);
     auto successor = archive.load<CommitteeKeys>(Table::kCommittee, start);
     if (!seal || !successor) break;
@@ -46,7 +49,8 @@ std::vector<AnyHandover> load_handovers(std::uint32_t term_epochs, const Archive
 
 std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& archive, Epoch from, Epoch to);
 
-// The committee of `epoch`, by the archive's handovers from genesis. Empty if it lacks one. Throws Invalid.
+// The committee of `epoch`, by the archive's handovers and restarts from genesis. Empty if it lacks one. Throws
+// Invalid.
 std::optional<CommitteeKeys> proven_committee(const Network& network, const Archive& archive, Epoch epoch);
 
 }  // namespace driftway

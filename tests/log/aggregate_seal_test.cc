@@ -52,7 +52,7 @@ TEST_F(AggregateSealTest, ErrorsInTwoSignaturesDoNotCancel) {
 }
 
 TEST_F(AggregateSealTest, APartOfSmallOrderAddedToACommitmentIsAnotherSignature) {
-  const ristretto::Encoding of_order_four{};
+  const std::array<std::uint8_t, 32> of_order_four{};
   std::uint8_t* const commitment = seal.certificate.signatures[0].bytes.data();
   ASSERT_EQ(crypto_core_ed25519_add(commitment, commitment, of_order_four.data()), 0);
   EXPECT_FALSE(holds(AggregateSeal::of(seal, committee)));

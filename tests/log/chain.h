@@ -4,6 +4,7 @@
 #include <set>
 
 #include "log/memory_archive.h"
+#include "log/restarting.h"
 #include "tests/roster/founders.h"
 
 namespace driftway::testing {
@@ -124,6 +125,32 @@ class Chain {
     return outcome;
   }
   Outcome close() { return close(body()); }
+
+  // Replaces the open epoch's committee, by the word of the first `endorsers` of its electorate, as a node stores that.
+  RestartProof restart(std::optional<std::size_t> endorsers = {}) {
+    const Electorate& electorate = context->electorate;
+    const Bitmap signers = first_slots(endorsers.value_or(electorate.keys.size()));
+    const RestartRecord record = propose_restart(archive, network->genesis, signers, {});
+    std::vector<Signature> signatures;
+    for (const std::uint32_t signer : signers.members()) {
+      const SecretKey& key = keys_.at(electorate.keys[signer]);
+      signatures.push_back(key.sign(endorsement_scope(network->id, record), encode(record.hash())));
+    }
+    RestartProof proof = RestartProof::of(
+        {record, signers, Aggregate::of(signatures, electorate.keys, signers, record.hash())},
+        archive.load<Seal>(Table::kSeal, record.base).value(),
+        archive.load<CommitteeKeys>(Table::kCommittee, network->genesis.term_start(record.base)).value(),
+        archive.load<State>(Table::kState, record.base + 1).value());
+    Gaps gaps = Gaps::of(archive);
+    gaps.add(record);
+    const Epoch first = record.first_epoch();
+    context = std::make_shared<const Context>(network, state_after(record, context->state));
+    archive.commit(std::array{write_of(Table::kRestart, {}, gaps), write_of(Table::kRestart, first, proof),
+                              write_of(Table::kCommittee, first, context->keys),
+                              write_of(Table::kState, first, context->state),
+                              write_of(Table::kHead, {}, Head{network->id, first, last_complete_})});
+    return proof;
+  }
 
   std::shared_ptr<const Network> network;
   std::shared_ptr<const Context> context;
