@@ -56,13 +56,15 @@ void add_machine_options(CLI::App& command, Plan& plan) {
   command.add_option("--relays-per-line", plan.lines.relays_per_line, "A node with more has a faster line")
       ->check(CLI::PositiveNumber);
   command.add_option("--downloads", plan.downloads, "By each node's clients after each close, mostly from nodes 0-2");
+  command.add_flag("--time-sheets", plan.time_sheets, "Nodes record where their time goes, for bench/cluster/table.py");
   command.add_option("--kill-at", plan.faults.kill_at, "Kill nodes at these shares of each epoch: 1 is the close")
       ->delimiter(',')
       ->check(between(0, 2));
   command.add_option("--kill-share", plan.faults.kill_share, "Of the nodes, besides the leader")->check(share);
   command.add_option("--down-seconds", plan.faults.down_seconds, "How long a killed node stays down")
       ->check(between(0, kSecondsInDay));
-  command.add_option("--faults-from", plan.faults.from_epoch, "The epoch in which --kill-at and --stall begin");
+  command.add_option("--faults-from", plan.faults.from_epoch,
+                     "The epoch in which --kill-at, --stall and --two-reports begin");
   command.add_flag("--stall", plan.faults.stall, "The colluders' seats do nothing");
   command.add_flag("--lying-seats", plan.faults.lying_seats, "Colluders lie as leaders, voters, dealers and openers");
   command.add_flag("--mute", plan.faults.mute, "Colluders file no reports");

@@ -7,6 +7,7 @@
 #include "lab/cluster/lying_seats.h"
 #include "lab/cluster/record.h"
 #include "lab/cluster/seat_faults.h"
+#include "lab/cluster/time_sheet.h"
 #include "lab/wire/damaged_packets.h"
 #include "lab/wire/wire.h"
 #include "node/node.h"
@@ -118,7 +119,8 @@ Tampering tampering_of(const Layout& layout, NodeIndex node, const Network& foun
   const FaultPlan& faults = layout.plan().faults;
   const bool stalls = (faults.stall && layout.machine(node).colludes) || is_in_stalling_third(layout, founded, node);
   return [&layout, &faults, node, stalls, network = founded.id](Epoch epoch, std::vector<Send>& sends) {
-    if (stalls && epoch.value >= faults.from_epoch) std::erase_if(sends, is_withheld_by_staller);
+    if (epoch.value < faults.from_epoch) return;
+    if (stalls) std::erase_if(sends, is_withheld_by_staller);
     if (!layout.machine(node).colludes) return;
     for (Send& send : sends) {
       if (faults.two_reports && send.link.value % 2 == 1) swap_in_second_reports(layout, node, network, send);
@@ -216,6 +218,7 @@ void run_lab_node(const NodePaths& paths, NodeIndex node, std::optional<Origin> 
   const Layout layout(read_plan(paths.plan));
   const NodeConfig config = evasive_config(layout, node, read_config(paths.config));
   Surroundings surroundings(layout, node, read_real_paths(layout.plan(), paths));
+  std::optional<TimeSheet> sheet;
   run_node_until_signalled(config, [&] {
     Environment environment = system_environment(config, origin);
     TcpOptions tcp = tcp_options(config);
@@ -229,6 +232,7 @@ void run_lab_node(const NodePaths& paths, NodeIndex node, std::optional<Origin> 
           lies ? lying_protocol(inputs, layout.plan().seed) : standard_protocol(inputs), surroundings,
           paths.probe_errors, tampering_of(layout, node, *inputs.network));
     };
+    if (layout.plan().time_sheets) sheet.emplace(layout, node, paths.time_sheet, wire.machine()).watch(environment);
     return environment;
   });
 }

@@ -30,7 +30,8 @@ NodePaths::NodePaths(const std::filesystem::path& data_folder, const std::filesy
       real_paths(home / "real-paths.json"),
       record(std::filesystem::absolute(records_folder) / fmt::format("node-{}.json", node)),
       log(std::filesystem::path(record).replace_extension("log")),
-      probe_errors(std::filesystem::path(record).replace_extension("probes")) {}
+      probe_errors(std::filesystem::path(record).replace_extension("probes")),
+      time_sheet(std::filesystem::path(record).replace_extension("times")) {}
 
 std::vector<std::string> node_command(const NodePaths& paths, NodeIndex node) {
   return {this_program(), "node",

@@ -18,9 +18,10 @@ struct NodePaths {
   std::filesystem::path recomputed;
   std::filesystem::path real_paths;
 
-  std::filesystem::path record;  // Under the records folder, as are the next two.
+  std::filesystem::path record;  // Under the records folder, as are the next three.
   std::filesystem::path log;
   std::filesystem::path probe_errors;
+  std::filesystem::path time_sheet;
 };
 
 std::vector<std::string> node_command(const NodePaths& paths, NodeIndex node);  // Starts it on the store that it has.

@@ -22,13 +22,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settin
                                    epochs, epoch_seconds, deadline_seconds, seats, term_epochs, most_changes,
                                    first_close_ms, warm_up_seconds, calibration_seconds, addresses, spare_addresses,
                                    more_addresses, first_port, uneven, lone_seats, lone_relays, worker_threads, lines,
-                                   faults, loss, downloads)
+                                   faults, loss, downloads, time_sheets)
 
 Plan read_plan(const std::filesystem::path& file) {
   auto given = read_json<nlohmann::json>(file);
   if (given.is_object()) {
     given.emplace("more_addresses", nlohmann::json::array());  // 0.2.0 wrote none.
     given.emplace("loss", LossPlan{});                         // It is written only if there is one.
+    given.emplace("time_sheets", false);                       // Likewise.
     if (given.contains("faults") && given["faults"].is_object()) {
       for (const char* newer : {"mute", "lying_seats"}) given["faults"].emplace(newer, false);
     }
@@ -57,6 +58,7 @@ Plan read_plan(const std::filesystem::path& file) {
 void write_plan(const std::filesystem::path& file, const Plan& plan) {
   nlohmann::json written = plan;
   if (plan.loss.share == 0) written.erase("loss");
+  if (!plan.time_sheets) written.erase("time_sheets");
   write_json(file, written);
 }
 

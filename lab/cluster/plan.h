@@ -18,7 +18,7 @@ struct FaultPlan {
   std::vector<double> kill_at;
   double kill_share = 0.1;
   double down_seconds = 10;
-  std::uint32_t from_epoch = 0;  // Before it, nobody is killed or stalls.
+  std::uint32_t from_epoch = 0;  // Before it, nobody is killed, stalls or signs two reports.
   bool stall = false;            // Colluders report, but their seats do nothing.
   bool mute = false;             // Colluders file no reports.
   bool two_reports = false;      // Colluders sign two, so that no node can judge before the block is decided.
@@ -80,6 +80,7 @@ struct Plan {
   FaultPlan faults;
   LossPlan loss;
   std::uint32_t downloads = 0;  // Of the verdict, by each node's clients after each close.
+  bool time_sheets = false;     // See time_sheet.h.
 
   std::uint32_t nodes() const { return static_cast<std::uint32_t>(addresses.size()); }
   Case played() const { return {family, seed, relays, colluders, settings, mesh.read(), true}; }

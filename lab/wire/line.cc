@@ -45,13 +45,21 @@ Nanoseconds Line::backlog(FineTime now) {
   return backlog_;
 }
 
+Nanoseconds Line::busy_time(FineTime now) {
+  const std::scoped_lock lock(mutex_);
+  advance(now);
+  return busy_time_;
+}
+
 Nanoseconds Line::time_for(std::size_t bytes) const {
   return Nanoseconds{bytes * 8 * std::nano::den / settings_.bits_per_second};
 }
 
 void Line::drain(FineTime now) {
   if (now <= now_) return;
-  backlog_ = std::max(backlog_ - (now - now_), Nanoseconds{});
+  const Nanoseconds passed = std::min<Nanoseconds>(backlog_, now - now_);
+  backlog_ -= passed;
+  busy_time_ += passed;
   now_ = now;
 }
 

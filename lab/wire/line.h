@@ -32,6 +32,7 @@ class Line {
   void set_rate(std::uint64_t bits_per_second);  // For what is queued from now on.
 
   Nanoseconds backlog(FineTime now);
+  Nanoseconds busy_time(FineTime now);  // So far.
   Nanoseconds longest_wait() const { return settings_.queue; }
 
  private:
@@ -44,6 +45,7 @@ class Line {
   std::mt19937_64 dice_;
   FineTime now_;
   Nanoseconds backlog_{};
+  Nanoseconds busy_time_{};
   FineTime next_other_packet_;
 };
 

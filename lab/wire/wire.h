@@ -51,6 +51,7 @@ class Wire {
  public:
   explicit Wire(WireSettings settings) : machine_(std::make_shared<WiredMachine>(std::move(settings))) {}
 
+  const std::shared_ptr<WiredMachine>& machine() const { return machine_; }
   DatagramFactory wrap(DatagramFactory real) const;
   std::unique_ptr<Links> wrap(std::unique_ptr<Links> real) const;
 

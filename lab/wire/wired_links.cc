@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "base/thread_name.h"
 #include "lab/wire/stream_queue.h"
 #include "lab/wire/wire.h"
 #include "net/tcp_links.h"
@@ -97,6 +98,7 @@ class WiredLinks final : public Links, private LinkHandler {
   }
 
   void run(const std::stop_token& stopping) {
+    name_this_thread("lab-wire");
     std::unique_lock lock(mutex_);
     while (!stopping.stop_requested()) {
       changed_ = false;

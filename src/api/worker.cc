@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/thread_name.h"
+
 namespace driftway {
 
 std::shared_ptr<const Worker::Job> Worker::order(const std::string& name, const std::function<Work()>& plan,
@@ -27,6 +29,7 @@ Worker::Result Worker::result_of(const Job& done) {
 }
 
 void Worker::run(const std::stop_token& stop) {
+  name_this_thread("http-jobs");
   for (std::unique_lock lock(mutex_); !jobs_.empty() && !stop.stop_requested(); jobs_.pop_front()) {
     const std::shared_ptr<Job> job = jobs_.front().lock();
     if (!job) continue;

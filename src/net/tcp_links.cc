@@ -10,6 +10,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "base/thread_name.h"
 #include "net/acceptor.h"
 #include "net/framing.h"
 
@@ -64,7 +65,10 @@ class TcpLinks final : public Links {
                         adopt(std::move(socket), remote, std::move(ticket), false);
                       });
     sweep();
-    thread_ = std::thread([this] { context_.run(); });
+    thread_ = std::thread([this] {
+      name_this_thread("links");
+      context_.run();
+    });
   }
 
   void stop() override {

@@ -1,5 +1,7 @@
 #include "node/committer.h"
 
+#include "base/thread_name.h"
+
 namespace driftway {
 namespace {
 
@@ -24,6 +26,7 @@ Milliseconds Committer::busy_for() const {
 
 // A compaction keeps commits waiting. So it comes after the head has moved on, when the next close is furthest away.
 void Committer::work(const std::stop_token& stop) {
+  name_this_thread("store");
   for (bool head_has_moved = false; !stop.stop_requested();) {
     std::optional<Request> request =
         requests_.receive(stop, head_has_moved ? Time::clock::now() + kIdleBeforeCompaction : Time::max());

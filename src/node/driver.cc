@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "base/random.h"
+#include "base/thread_name.h"
 #include "config/node_files.h"
 #include "files/claim_csv.h"
 
@@ -84,6 +85,7 @@ Driver::Driver(const NodeConfig& config, Environment& environment)
   for (std::uint32_t worker = 0; worker < config.worker_threads; ++worker) {
     for (Channel<Job>* queue : {&jobs_, &judgings_}) {
       workers_.emplace_back([this, queue, threads = config.worker_threads](const std::stop_token& stop) {
+        name_this_thread(queue == &judgings_ ? "judge" : "jobs");
         loop_threads = threads;
         work(*queue, stop);
       });

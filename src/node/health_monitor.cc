@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/thread_name.h"
 #include "config/node_files.h"
 
 #include "node/rest.h"
@@ -43,6 +44,7 @@ std::vector<RelayHealth> HealthMonitor::relays() const {
 }
 
 void HealthMonitor::run(const std::stop_token& stop) {
+  name_this_thread("health");
   std::optional<std::pair<Epoch, std::optional<Epoch>>> assessed;
   while (!stop.stop_requested()) {
     const std::shared_ptr<const NodeView> view = view_();

@@ -4,6 +4,7 @@
 
 #include "base/cpu_time.h"
 #include "base/large_chore.h"
+#include "base/thread_name.h"
 #include "history/indexing.h"
 #include "store/index_file.h"
 
@@ -34,6 +35,7 @@ Historian::Historian(const std::filesystem::path& data_folder, std::shared_ptr<c
 
 void Historian::run(const std::stop_token& stop) {
   using std::chrono::steady_clock;
+  name_this_thread("history");
   const auto end_of_log = [this] {
     const std::shared_ptr<const NodeView> view = view_();
     return view->stage == Stage::kSealed ? view->epoch + 1 : view->epoch;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/large_chore.h"
+#include "base/thread_name.h"
 #include "files/whole_file.h"
 
 #include "node/rest.h"
@@ -37,6 +38,7 @@ std::shared_ptr<RefreshFiles> open_refresh_files(const NodeConfig& config) {
 }
 
 void keep_refresh_files(const std::stop_token& stop, const ApiSources& sources) {
+  name_this_thread("ledger");
   const auto catch_up = [&] {
     const std::scoped_lock turn(large_chore);
     return sources.refresh_files->catch_up(sources);

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/thread_name.h"
 #include "node/channel.h"
 #include "node/precedence.h"
 #include "probe/prober.h"
@@ -33,6 +34,7 @@ class ProbeService::Loop {
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
     // One for good: under a limit on tasks, a thread for each plan might not start.
     preparer_ = std::jthread([this](const std::stop_token& stop) {
+      name_this_thread("probe-plans");
       while (auto order = orders_.receive(stop)) {
         const std::stop_callback cancel(stop, [&] { order->cancelled.request_stop(); });
         prepare(order->plan, order->cancelled.get_token());
@@ -87,6 +89,7 @@ class ProbeService::Loop {
   }
 
   void run(const std::stop_token& stop) {
+    name_this_thread("probes");
     const std::stop_callback on_stop(stop, [this] { sockets_->wake(); });
     Precedence precedence;
     if (precedence.was_denied()) counts_.add(ProbeEvent::kPriorityDenied);

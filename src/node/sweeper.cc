@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "api/accounts.h"
+#include "base/thread_name.h"
 
 #include "node/rest.h"
 
@@ -13,6 +14,7 @@ namespace driftway {
 // Each thread has a heap of its own, which would stay as large as it ever was. Trimming them takes milliseconds, so it
 // is done only after work.
 void sweep_memory(const std::stop_token& stop, const ApiSources& sources) {
+  name_this_thread("sweeper");
   constexpr Milliseconds kWhileBusy{200};
   constexpr Milliseconds kWhileIdle{2000};
   constexpr std::clock_t kWorkBetweenTrims = CLOCKS_PER_SEC / 10;

@@ -6,6 +6,7 @@
 #include <list>
 #include <thread>
 
+#include "base/thread_name.h"
 #include "http/server/client_address.h"
 #include "http/server/sessions.h"
 #include "net/acceptor.h"
@@ -79,6 +80,7 @@ struct HttpServer::Loop {
   }
 
   void run() {
+    name_this_thread("http");
     // sendfile has no MSG_NOSIGNAL.
     sigset_t broken_pipe;
     sigemptyset(&broken_pipe);

@@ -1,0 +1,132 @@
+"""Reads what the machines of a timed run left. lab/cluster/time_sheet.h has the format."""
+
+import json
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+# What a node needs next, in order. A step that came early, or not at all, is passed over.
+MEMBER_STEPS = ("lists", "proposal", "block", "notarized", "decided", "judged", "beacon", "sealed", "served", "fetched")
+OTHER_STEPS = ("block", "decided", "judged", "sealed", "served", "fetched")
+ITEMS = "reports dealings lists changes tickets proposals votes votes votes votes votes openings endorsements".split()
+BY_KIND = ("step.", "in.", "out.")
+
+
+def json_lines(file: Path) -> Iterator[Json]:
+    for line in file.read_text().splitlines() if file.exists() else []:
+        if line.endswith("}"):  # A kill may have cut it short.
+            yield json.loads(line)
+
+
+def readable(counter: str) -> str:
+    prefix, items, kind = counter.partition("Items")
+    return prefix + ITEMS[int(kind)] if items else counter
+
+
+@dataclass
+class Reading:
+    begins: int
+    ends: int
+    growth: dict[str, int]
+
+    def overlap(self, begins: float, ends: float) -> float:
+        """The share of it that is between those times."""
+        return max(0, min(ends, self.ends) - max(begins, self.begins)) / max(1, self.ends - self.begins)
+
+    def uses(self) -> dict[str, float]:
+        """Divides its milliseconds. An idle core is put down to the disk or the line for as long as those were busy."""
+        count = Counter(self.growth)
+        lab_threads = sum(ms for name, ms in count.items() if name.startswith("thread.lab-"))
+        idle = count["host.idle"]
+        disk = min(idle, count["disk"])
+        line = min(idle - disk, max(count["line.up"], count["line.down"]))
+        return {
+            "computing": count["cpu.all"] - lab_threads,
+            "lab": count["cpu.lab"] + lab_threads,
+            "stolen": count["host.steal"],
+            "system": self.ends - self.begins - idle - count["host.steal"] - count["cpu.all"] - count["cpu.lab"],
+            "disk": disk,
+            "line": line,
+            "waiting": idle - disk - line,
+        }
+
+
+@dataclass
+class Machine:
+    record: Json
+    facts: Json = field(default_factory=dict)
+    readings: list[Reading] = field(default_factory=list)
+    readings_by_kind: list[Reading] = field(default_factory=list)
+    judgings: list[Json] = field(default_factory=list)
+    requests: list[Json] = field(default_factory=list)
+    fetched_at: dict[int, int] = field(default_factory=dict)
+
+    @staticmethod
+    def read(record_file: Path) -> "Machine":
+        machine = Machine(json.loads(record_file.read_text()))
+        last = last_by_kind = 0
+        for line in json_lines(record_file.with_suffix(".times")):
+            if "machine" in line:
+                machine.facts = line["machine"]
+                last = last_by_kind = line["at"]
+            elif "job" not in line:
+                at = line.pop("at")
+                by_kind: Counter[str] = Counter()
+                for name in [name for name in line if name.startswith(BY_KIND)]:
+                    by_kind[readable(name)] += line.pop(name)
+                machine.readings.append(Reading(last, at, line))
+                last = at
+                if by_kind:
+                    machine.readings_by_kind.append(Reading(max(last_by_kind, at - 1000), at, by_kind))
+                    last_by_kind = at
+            elif line["job"] == "judging":
+                machine.judgings.append(line)
+        for line in json_lines(record_file.with_suffix(".clients")):
+            if "fetched" in line:
+                machine.fetched_at[line["fetched"]] = line["at"]
+            else:
+                machine.requests.append(line)
+        return machine
+
+    def between(self, begins: float, ends: float) -> dict[str, float]:
+        """Every counter's growth, and the uses of the time."""
+        total: dict[str, float] = {}
+        for readings, has_uses in ((self.readings, True), (self.readings_by_kind, False)):
+            for reading in readings:
+                if reading.ends <= begins or reading.begins >= ends:
+                    continue
+                share = reading.overlap(begins, ends)
+                uses = {"use." + name: ms for name, ms in reading.uses().items()} if has_uses else {}
+                for name, amount in (reading.growth | uses).items():
+                    total[name] = total.get(name, 0) + share * amount
+        return total
+
+
+class Wait:
+    """One machine's, from one close. Times are in milliseconds from that."""
+
+    def __init__(self, machine: Machine, epoch: int, close: int) -> None:
+        self.machine = machine
+        self.close = close
+        self.served: Json = machine.record["epochs"][epoch]
+        self.steps: dict[str, float] = dict(self.served["steps_ms"], served=1000 * self.served["wait_seconds"])
+        if epoch in machine.fetched_at:
+            self.steps["fetched"] = machine.fetched_at[epoch] - close
+        self.ends = self.steps.get("fetched", self.steps["served"])
+        self.is_member: bool = self.served["had_seat"]
+        self.was_down: bool = self.served["was_down"]
+
+    def until(self, end: float) -> dict[str, float]:
+        return self.machine.between(self.close, self.close + min(end, self.ends))
+
+    def by_phase(self, end: float) -> Iterator[tuple[str, dict[str, float]]]:
+        begins = 0.0
+        for step in MEMBER_STEPS if self.is_member else OTHER_STEPS:
+            ends = min(self.steps.get(step, 0), end, self.ends)
+            if ends > begins:
+                yield step, self.machine.between(self.close + begins, self.close + ends)
+                begins = ends
