@@ -17,7 +17,7 @@ struct Auditee {
   bool is_replaced = false;
   // From version 5 on, these take the place of the last two.
   bool is_expected = true;  // It counts toward a complete epoch: see expected_to_report.
-  bool is_dormant = false;  // See dormant_relays.
+  bool is_dormant = false;  // It is one of the dormant_relays, or of the replaced_relays.
   bool is_unlisted = false;
 };
 

@@ -33,8 +33,8 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
     electorate = electorate_of(state);
     expected = expected_to_report(roll, taking_part.regulars);
     dormant = dormant_relays(roll);
-    replaced |= dormant;
-    replaced = replaced - taking_part.regulars;
+    dormant |= replaced;
+    replaced = dormant - taking_part.regulars;
   }
   for (const Entry& member : state.committee) sharing.recipients.push_back(member.sharing_key);
   for (std::uint32_t relay = 0; relay < state.roster.size(); ++relay) {

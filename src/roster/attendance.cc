@@ -27,8 +27,7 @@ std::pair<ClaimToAPlace, std::optional<Epoch>> claim_of(const Relay& relay, cons
 
 Participation first_participation(const Roster& roster, std::vector<Attendance> attendance, const Digest& beacon) {
   const Attendees roll{roster, attendance};
-  const std::uint32_t places = places_after_close(0, roll);
-  const Bitmap chosen = regulars(roll, places, beacon);
+  const Bitmap chosen = regulars(roll, places_after_close(UINT32_MAX, roll), beacon);
   return {std::move(attendance), chosen, chosen};
 }
 

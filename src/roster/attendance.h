@@ -62,8 +62,8 @@ struct Participation {
   std::vector<PublicKey> departed;     // The keys of the rest of those, ascending.
 
   static Participation of_founders(const Roster& founders);
-  // For the first state of version 5. Each relay that was steady and has ever reported counts as a founder, so that an
-  // outage at the switch takes no place away.
+  // For the first state of version 5. Each relay that was steady and has ever reported counts as a founder, so that
+  // neither an outage nor a bad directory at the switch takes a place away.
   static Participation at_switch(const Roster& roster, Epoch epoch, const Digest& beacon);
 
   std::uint32_t places() const { return static_cast<std::uint32_t>(regulars.count()); }
