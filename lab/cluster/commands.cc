@@ -35,6 +35,7 @@ void add_network_options(CLI::App& command, Plan& plan) {
   command.add_option("--seed", plan.seed, "Decides the world, the keys and the faults");
   command.add_option("--seats", plan.seats)->check(CLI::Range(1U, kMostSeats));
   command.add_option("--term-epochs", plan.term_epochs, "How long a committee serves");
+  command.add_option("--switch-at", plan.switch_at, "Start on the last rules, and switch to the newest in this epoch");
   command.add_option("--most-changes", plan.most_changes, "Of the roster, in one block");
   command.add_option("--warm-up-seconds", plan.warm_up_seconds, "From the nodes' start until epoch 0 closes");
   command.add_option("--deadline-seconds", plan.deadline_seconds, "The longest wait from close to verdict");

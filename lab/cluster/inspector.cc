@@ -18,23 +18,6 @@ Value stored(const Archive& archive, Table table, Epoch epoch) {
   return std::move(*value);
 }
 
-std::vector<std::uint32_t> relays_on(const Layout& layout, bool Machine::* kind) {
-  std::vector<std::uint32_t> relays;
-  for (NodeIndex node = 0; node < layout.plan().nodes(); ++node) {
-    if (layout.machine(node).*kind) std::ranges::copy(layout.machine(node).relays, std::back_inserter(relays));
-  }
-  return relays;
-}
-
-// The lost are owed no verdict while they are down.
-Scenario truth_in(const Layout& layout, Epoch epoch) {
-  Scenario truth = layout.scenario(epoch);
-  const LossPlan& loss = layout.plan().loss;
-  if (epoch < loss.epoch() || (epoch > loss.epoch() && loss.back_after_seconds > 0)) return truth;
-  for (const std::uint32_t relay : relays_on(layout, &Machine::is_lost)) truth.cast[relay].dark = true;
-  return truth;
-}
-
 }  // namespace
 
 Inspector::Inspector(const Layout& layout, const Network& network, const NodePaths& paths)
@@ -55,12 +38,16 @@ EpochRecord Inspector::examine(Epoch epoch, std::string_view verdict, WallTime s
       sealed.block != decision.header.hash()) {
     throw Error("what it served for epoch {} is not what was sealed", epoch.value);
   }
+  if (const Plan& plan = layout_.plan(); plan.switch_at != 0 && epoch.value == plan.switch_at &&
+                                         stored<State>(*archive, Table::kState, epoch).rules != kNewestRules) {
+    throw Error("epoch {} is not on the newest rules", epoch.value);
+  }
   const auto table = decode<Verdict>(bytes_of(verdict));
   if (table.complete && table.enrolled != layout_.plan().relays) {
     throw Error("epoch {} has {} of the {} relays", epoch.value, table.enrolled, layout_.plan().relays);
   }
   const auto seats_on = [this](bool Machine::* kind) {
-    return static_cast<std::uint32_t>(std::ranges::count_if(relays_on(layout_, kind), [this](std::uint32_t relay) {
+    return static_cast<std::uint32_t>(std::ranges::count_if(layout_.relays_on(kind), [this](std::uint32_t relay) {
       return std::ranges::count(committee_, network_.genesis.founders[relay].entry.key) > 0;
     }));
   };
@@ -71,7 +58,7 @@ EpochRecord Inspector::examine(Epoch epoch, std::string_view verdict, WallTime s
           .view = decision.view.value,
           .lost_seats = epoch < layout_.plan().loss.epoch() ? 0 : seats_on(&Machine::is_lost),
           .colluding_seats = seats_on(&Machine::colludes),
-          .accuracy = accuracy_of(truth_in(layout_, epoch), epoch, table.findings),
+          .accuracy = accuracy_of(layout_.truth_in(epoch), epoch, table.findings),
           .dead_addresses = dead_addresses_in(layout_, table),
           .wait_seconds = std::chrono::duration<double>(served_at - sealed.closed_at).count(),
           .since_loss_seconds = std::chrono::duration<double>(served_at - layout_.plan().loss_time()).count()};

@@ -65,6 +65,10 @@ Layout::Layout(Plan plan) : plan_(std::move(plan)), scenarios_(playable_scenario
   if (plan_.nodes() == 0 || plan_.nodes() > plan_.relays) {
     throw Error("{} nodes cannot share {} relays: each needs at least one", plan_.nodes(), plan_.relays);
   }
+  if (plan_.switch_at != 0 &&
+      (plan_.switch_at < 3 || plan_.term_epochs == 0 || plan_.switch_at % plan_.term_epochs != 0)) {
+    throw Error("--switch-at must be at least 3, and a multiple of --term-epochs");
+  }
   for (const std::string& address : plan_.addresses) {
     by_ip_.emplace(parse_ip(address), machines_.size());
     machines_.push_back({.ip = parse_ip(address)});
@@ -178,6 +182,22 @@ std::optional<std::uint32_t> Layout::relay_at(const Endpoint& probe_endpoint) co
 
 std::vector<NodeIndex> Layout::victims(Epoch epoch, std::size_t moment) const {
   return some_nodes(plan_, plan_.faults.kill_share, hash_of("lab victims", plan_.seed, epoch, moment));
+}
+
+std::vector<std::uint32_t> Layout::relays_on(bool Machine::* kind) const {
+  std::vector<std::uint32_t> relays;
+  for (const Machine& each : machines_) {
+    if (each.*kind) std::ranges::copy(each.relays, std::back_inserter(relays));
+  }
+  return relays;
+}
+
+Scenario Layout::truth_in(Epoch epoch) const {
+  Scenario truth = scenario(epoch);
+  const LossPlan& loss = plan_.loss;
+  if (epoch < loss.epoch() || (epoch > loss.epoch() && loss.back_after_seconds > 0)) return truth;
+  for (const std::uint32_t relay : relays_on(&Machine::is_lost)) truth.cast[relay].dark = true;
+  return truth;
 }
 
 }  // namespace driftway::lab

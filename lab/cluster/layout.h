@@ -40,6 +40,8 @@ class Layout {
 
   // The nodes that are killed, besides the leader, at one of the plan's moments of an epoch.
   std::vector<NodeIndex> victims(Epoch epoch, std::size_t moment) const;
+  std::vector<std::uint32_t> relays_on(bool Machine::* kind) const;
+  Scenario truth_in(Epoch epoch) const;  // The scenario, in which the lost are dark while they are down.
 
  private:
   Endpoint endpoint(NodeIndex node, std::size_t port_offset) const;

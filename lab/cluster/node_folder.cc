@@ -56,7 +56,8 @@ SecretKey lab_key(const Plan& plan, std::uint32_t relay) {
 
 std::shared_ptr<const Network> found_network(const Layout& layout) {
   const Plan& plan = layout.plan();
-  Genesis genesis{.name = "lab",
+  Genesis genesis{.format = genesis_format(plan.first_rules()),
+                  .name = "lab",
                   .first_close = plan.first_close(),
                   .epoch_length = Seconds{plan.epoch_seconds},
                   .deadline = Seconds{plan.deadline_seconds},
@@ -65,6 +66,7 @@ std::shared_ptr<const Network> found_network(const Layout& layout) {
                   .most_changes = plan.most_changes,
                   .committee_seed = plan.committee_seed(),
                   .founders = Roster(plan.relays)};
+  if (plan.switch_at != 0) genesis.upgrade_notice_epochs = plan.switch_at - 2;  // Epoch 1 has the first signals.
   for (NodeIndex node = 0; node < plan.nodes(); ++node) {
     const std::vector<std::uint32_t>& relays = layout.machine(node).relays;
     for (std::size_t place = 0; place < relays.size(); ++place) {

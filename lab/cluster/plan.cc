@@ -19,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultPlan, kill_at, kill_share, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossPlan, share, at, one_region, back_after_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinePlan, mbit, slow_mbit, slow_share, busy_share, relays_per_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settings, mesh, least_verified, most_accepted,
-                                   epochs, epoch_seconds, deadline_seconds, seats, term_epochs, most_changes,
+                                   epochs, epoch_seconds, deadline_seconds, seats, term_epochs, switch_at, most_changes,
                                    first_close_ms, warm_up_seconds, calibration_seconds, addresses, spare_addresses,
                                    more_addresses, first_port, uneven, lone_seats, lone_relays, worker_threads, lines,
                                    faults, loss, downloads, time_sheets)
@@ -30,6 +30,7 @@ Plan read_plan(const std::filesystem::path& file) {
     given.emplace("more_addresses", nlohmann::json::array());  // 0.2.0 wrote none.
     given.emplace("loss", LossPlan{});                         // It is written only if there is one.
     given.emplace("time_sheets", false);                       // Likewise.
+    given.emplace("switch_at", 0);                             // Likewise.
     if (given.contains("faults") && given["faults"].is_object()) {
       for (const char* newer : {"mute", "lying_seats"}) given["faults"].emplace(newer, false);
     }
@@ -59,6 +60,7 @@ void write_plan(const std::filesystem::path& file, const Plan& plan) {
   nlohmann::json written = plan;
   if (plan.loss.share == 0) written.erase("loss");
   if (!plan.time_sheets) written.erase("time_sheets");
+  if (plan.switch_at == 0) written.erase("switch_at");
   write_json(file, written);
 }
 

@@ -7,6 +7,7 @@
 
 #include "lab/world/accuracy.h"
 #include "lab/world/plot.h"
+#include "roster/upgrade.h"
 
 namespace driftway::lab {
 
@@ -63,8 +64,9 @@ struct Plan {
   std::uint32_t deadline_seconds = 600;
   std::uint32_t seats = 256;
   std::uint32_t term_epochs = 2;
-  std::uint32_t most_changes = 128;       // Of the roster, in one block.
-  std::int64_t first_close_ms = 0;        // Of epoch 0, in Unix time.
+  std::uint32_t switch_at = 0;       // If not 0, the network starts on the rules before the newest, and switches here.
+  std::uint32_t most_changes = 128;  // Of the roster, in one block.
+  std::int64_t first_close_ms = 0;   // Of epoch 0, in Unix time.
   std::uint32_t warm_up_seconds = 10;     // Nodes start this long before it, or earlier.
   std::uint32_t calibration_seconds = 0;  // Before that, the machines measure their real paths.
 
@@ -86,6 +88,7 @@ struct Plan {
   Case played() const { return {family, seed, relays, colluders, settings, mesh.read(), true}; }
   WallTime first_close() const { return WallTime{Milliseconds{first_close_ms}}; }
   WallTime loss_time() const { return first_close() + Milliseconds{std::llround(1000 * loss.at * epoch_seconds)}; }
+  RuleVersion first_rules() const { return switch_at == 0 ? kNewestRules : kNewestRules - 1; }
   Digest committee_seed() const { return hash_of("lab committee", seed); }
 };
 

@@ -50,6 +50,37 @@ void excuse_the_loss(const Layout& layout, Excuses& excuses) {
   }
 }
 
+// The run's rules, switch and loss, without packets. The lost answer in the epoch of the loss, and file no report.
+class RuleOfTheRun final : public Rule {
+ public:
+  explicit RuleOfTheRun(const Layout& layout)
+      : layout_(layout), rule_(layout.plan().first_rules(), Epoch{layout.plan().switch_at}) {}
+
+  Schedule schedule(const StudyRoster& roster, const Digest& beacon) override { return rule_.schedule(roster, beacon); }
+
+  std::vector<Finding> judge(const StudyRoster& roster, const Schedule& schedule,
+                             const Measurements& measurements) override {
+    const Epoch epoch = rule_.state.epoch;
+    const Scenario truth = layout_.truth_in(epoch);
+    Measurements left = measurements;
+    for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) {
+      for (std::uint32_t entry = schedule.first[relay]; entry < schedule.first[relay + 1]; ++entry) {
+        if (truth.cast[relay].dark) {
+          left[entry] = {RoundTrip::kNotAsked};
+        } else if (truth.cast[schedule.partners[entry].value].dark && epoch > layout_.plan().loss.epoch() &&
+                   left[entry].asked()) {
+          left[entry] = {RoundTrip::kNoAnswer};
+        }
+      }
+    }
+    return rule_.judge(roster, schedule, left);
+  }
+
+ private:
+  const Layout& layout_;
+  BuiltInRule rule_;
+};
+
 }  // namespace
 
 std::vector<std::string> broken_in(const Plan& plan, const EpochSummary& epoch, bool partitioned) {
@@ -139,9 +170,10 @@ Summary summarize(const Layout& layout, std::span<const NodeRecord> records, Exc
     if (epoch.value > 0) summary.epochs.push_back(std::move(merged));
   }
   Plot plot(plan.played());
-  BuiltInRule rule;
+  RuleOfTheRun rule(layout);
   play(plot, rule, Epoch{static_cast<std::uint32_t>(summary.epochs.size())}, [&](const Round& round) {
-    summary.epochs[round.epoch.value - 1].in_process = accuracy_of(round.scenario, round.epoch, round.findings);
+    summary.epochs[round.epoch.value - 1].in_process =
+        accuracy_of(layout.truth_in(round.epoch), round.epoch, round.findings);
   });
   std::set<NodeIndex> accounted_for(excuses.lost_nodes.begin(), excuses.lost_nodes.end());
   for (const NodeRecord& record : records) {
