@@ -37,15 +37,18 @@ Microseconds work_so_far() {
 }
 
 RuleBook remembering_rules() {
-  Rules rules{[](const AuditParameters& parameters, std::span<const Auditee> subjects, const Digest& beacon) {
-                return remembered(beacon, [&] { return draw_partners(parameters, subjects, beacon); });
-              },
-              [](const AuditParameters& parameters, std::span<const Auditee> subjects, const Draw& draw,
-                 const Measurements& measurements, Epoch epoch) {
-                return remembered(hash_of("measured", epoch, measurements),
-                                  [&] { return assess(parameters, subjects, draw, measurements, epoch); });
-              }};
-  return {std::vector(kNewestRules.value, rules)};
+  RuleBook book = RuleBook::released();
+  Rules& rules = book.versions.back();
+  rules.draw_schedule = [draw = rules.draw_schedule](const AuditParameters& parameters,
+                                                     std::span<const Auditee> subjects, const Digest& beacon) {
+    return remembered(beacon, [&] { return draw(parameters, subjects, beacon); });
+  };
+  rules.judge = [judge = rules.judge](const AuditParameters& parameters, std::span<const Auditee> subjects,
+                                      const Draw& draw, const Measurements& measurements, Epoch epoch) {
+    return remembered(hash_of("measured", epoch, measurements),
+                      [&] { return judge(parameters, subjects, draw, measurements, epoch); });
+  };
+  return book;
 }
 
 decltype(dealing_is_valid) real_check asm("__real_" CHECK_SYMBOL);

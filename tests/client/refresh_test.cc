@@ -548,13 +548,13 @@ TEST_F(RefreshTest, SpreadsTheNextRefreshOverTheNextEpochOrRetriesSooner) {
   EXPECT_EQ(minutes_drawn(client), std::tuple(61, 118, 58));
 }
 
-Body with_slow_relay(Chain& chain, std::uint32_t relay) {
+Body with_silent_relay(Chain& chain, std::uint32_t relay) {
   Body body = chain.body();
   for (Part& part : body[Section::kReports]) {
     auto report = body_of<Report>(part.bytes);
     const auto partners = chain.context->schedule.partners_of({part.slot});
     for (std::size_t at = 0; at < partners.size(); ++at) {
-      if (part.slot == relay || partners[at] == RelayIndex{relay}) report.round_trips[at] = RoundTrip::of(300ms);
+      if (part.slot == relay || partners[at] == RelayIndex{relay}) report.round_trips[at] = {RoundTrip::kNoAnswer};
     }
     part = chain.sign(key_of(part.slot), Purpose::kReport, part.slot, report);
   }
@@ -571,7 +571,7 @@ TEST(Mirrors, ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays) {
   Chain chain(genesis);
   chain.close();
   chain.close();
-  chain.close(with_slow_relay(chain, 3));
+  chain.close(with_silent_relay(chain, 3));
   client.refresh(Mirror(chain, {2}), genesis.first_close + 2h);
   client = Client::open(client.saved());
   EXPECT_THAT(client.checkpoint().mirrors, ElementsAre(mirror(4)));
@@ -645,7 +645,7 @@ TEST(Mirrors, RegainTheirSecondAddressInAStateAfterAnOutage) {
 
   chain.close();
   chain.close();
-  chain.close(with_slow_relay(chain, 3));
+  chain.close(with_silent_relay(chain, 3));
   client.refresh(Mirror(chain, {2}), genesis.first_close + 2h);
   client = Client::open(client.saved());
   ASSERT_THAT(client.checkpoint().mirrors, ElementsAre(start.mirrors[1]));
@@ -664,7 +664,7 @@ TEST(Mirrors, KeepTheirSecondAddressWhenALaterCheckpointThatLacksItFollowsAnOuta
   Client state(start);
   chain.close();
   chain.close();
-  chain.close(with_slow_relay(chain, 3));
+  chain.close(with_silent_relay(chain, 3));
   state.refresh(Mirror(chain, {2}), genesis.first_close + 2h);
   chain.close();
   chain.close();

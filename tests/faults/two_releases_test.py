@@ -74,6 +74,62 @@ class TwoReleasesTest(NetworkTest):
         for build, node in zip(BUILDS, (nodes[1], nodes[0]), strict=True):
             run(build, "recompute", "--genesis", self.genesis, "--data", node.data, "--format", "summary")
 
+    def upgrade(self, node):
+        node.stop()
+        node.program = PROGRAM
+        node.start()
+
+    def test_the_release_seals_the_switch_to_new_rules_and_goes_on_once_it_is_upgraded(self):
+        *upgraded, straggler = self.found([RELEASED] * 6, "--upgrade-notice-epochs", 2)
+        first = upgraded[0]
+
+        def fetch_with_the_release(state):
+            fetch = ["fetch", "--checkpoint", self.genesis, "--all", "--format", "json", "--from", first.url]
+            return json.loads(run(RELEASED, *fetch, "--state", self.folder / state))
+
+        fetch_with_the_release("client")
+        for node in upgraded:
+            self.upgrade(node)
+            need(lambda node=node: node.status().get("voting"), "its vote")
+        need(lambda: first.status()["upgrade"], "the notice")
+        promise(until(lambda: first.status()["rules"] == 5, 60), "the rules did not switch")
+        starts = first.epoch() // 3 * 3
+        promise(until(lambda: "upgrade" in straggler.status()["abstains_because"]), "the release did not halt")
+        promise(all_reach(upgraded, starts + 3), "the log stalled")
+        sealed = [node.get(f"/v1/epochs/{starts - 1}")["verdict"] for node in (first, straggler)]
+        promise(sealed[0] == sealed[1], "the release did not seal the last epoch of its rules")
+        promise(straggler.latest() < 0, "the release calls its last verdict the latest")
+
+        for state in ("client", "new-client"):
+            table = fetch_with_the_release(state)
+            verdict = first.get(f"/v1/epochs/{table['epoch']}/verdict.json")
+            rows = [[(row["id"], row["reason"], row["since"]) for row in each["relays"]] for each in (table, verdict)]
+            promise(table["epoch"] > starts and rows[0] == rows[1], "the release's client shows another verdict")
+            promise(sum(since is not None and since < starts for *_, since in rows[0]) == 5, "the switch cost an epoch")
+
+        self.upgrade(straggler)
+        need(lambda: straggler.epoch() == first.epoch() and straggler.status().get("voting"), "its vote")
+        promise(until(lambda: all(row["since"] for row in fetch_with_the_release("client")["relays"])), "it is lost")
+        self.check_one_log(self.machines)
+        run(PROGRAM, "recompute", "--genesis", self.genesis, "--data", straggler.data, "--format", "summary")
+
+    def test_after_the_switch_a_node_of_the_release_halts_however_it_starts_and_loses_nothing(self):
+        with mock.patch("network.PROGRAM", RELEASED):
+            replaying, skipping = late = [self.machine(0, founder=False) for _ in range(2)]
+        founders = self.found([PROGRAM] * 4, "--upgrade-notice-epochs", 1)
+        need(lambda: founders[0].epoch() >= 6 and founders[0].status()["rules"] == 5, "epochs of the new rules")
+        skipping.set("recent_epochs", 2)
+        founders[3].stop()
+        for node in (replaying, skipping, founders[3]):
+            node.program = RELEASED
+            node.start(*(["--new"] if node in late else []))
+        promise(all_reach(founders[:3], founders[0].epoch() + 2), "the log stalled")
+        for node in (replaying, skipping, founders[3]):
+            promise(node.latest() < 0, "the release serves a verdict of rules that it lacks")
+            self.upgrade(node)
+        promise(all_reach(self.machines, founders[0].epoch()), "a node did not catch up once it was upgraded")
+        promise(until(lambda: founders[3].status().get("voting")), "it lost its vote")
+
     def test_the_clients_of_each_follow_the_nodes_of_both_after_any_gap(self):
         nodes = self.found([RELEASED, PROGRAM, RELEASED, PROGRAM])
         held = 0

@@ -36,13 +36,14 @@ void study(const StudyRoster& roster, const StudyState& state, const AuditParame
            std::span<const LatencySample> samples) {
   require(roster.ids.size() <= kMostRelaysJudged, "the roster would take too long");
   const std::vector<Auditee> subjects = state.after.subjects_of(roster);
-  const Draw draw = draw_partners(parameters, subjects, {});
+  static const Rules kRules = RuleBook::released().versions.back();
+  const Draw draw = kRules.draw_schedule(parameters, subjects, {});
   const Schedule& schedule = draw.schedule;
   const Measurements measurements = samples.empty()
                                         ? Measurements(schedule.partners.size(), RoundTrip::of(Milliseconds{40}))
                                         : measurements_of(schedule, samples, Missing::kNoAnswer, ignore);
   pairs_csv(roster, schedule);
-  verdict_csv(roster.ids, assess(parameters, subjects, draw, measurements, state.after.next_epoch()).findings);
+  verdict_csv(roster.ids, kRules.judge(parameters, subjects, draw, measurements, state.after.next_epoch()).findings);
 }
 
 void read_roster(const fs::path& file) { study(read_study_roster(file, ignore), {}, {}, {}); }

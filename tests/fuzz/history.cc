@@ -16,7 +16,7 @@ constexpr std::size_t kMostRemembered = 64;
 
 // The schedule and the verdict would otherwise take most of each replay.
 template <typename Result, typename... Arguments>
-auto remembering(Result (*rule)(const AuditParameters&, Arguments...)) {
+auto remembering(const std::function<Result(const AuditParameters&, Arguments...)>& rule) {
   return [rule, results = std::map<Digest, Result>()](const AuditParameters& parameters, Arguments... rest) mutable {
     const Digest key = hash_of("fuzz-rule", rest...);
     if (const auto found = results.find(key); found != results.end()) return found->second;
@@ -143,8 +143,9 @@ History record() {
   Genesis genesis = testing::small_genesis(kFounders, 4);
   genesis.epoch_length = kEpochLength;
   RuleBook rules = RuleBook::released();
-  rules.versions.back().draw_schedule = remembering(draw_partners);
-  rules.versions.back().judge = remembering(assess);
+  Rules& newest = rules.versions.back();
+  newest.draw_schedule = remembering(newest.draw_schedule);
+  newest.judge = remembering(newest.judge);
   History history{std::make_shared<const Network>(genesis, std::move(rules))};
   Directory directory;
   for (std::uint32_t relay = 0; relay < kNodes; ++relay) {

@@ -1,6 +1,7 @@
-// The scoring rule, on any small roster and any reports. A verdict that crashes would stop every node at once.
-#include "frozen/rule4/rule4.h"
+// The rules and their switch, on any small roster and any reports. A verdict that crashes would stop every node at
+// once.
 #include "geo/places.h"
+#include "log/rules.h"
 #include "tests/fuzz/mutator.h"
 #include "tests/fuzz/target.h"
 
@@ -31,14 +32,18 @@ struct Twist {
 };
 
 struct Hour {
-  std::uint8_t unlisted = 0;  // A set of crowds, as is the next. They come back with the standing that they had.
+  std::uint8_t away = 0;  // A set of crowds, as are the next four. They come back with the standing that they had.
   std::uint8_t readdressed = 0;
+  std::uint8_t unlisted = 0;
+  std::uint8_t dormant = 0;
+  std::uint8_t unexpected = 0;
   std::vector<Twist> twists;
 };
 
 struct Play {
   std::vector<Crowd> crowds;
   std::vector<Hour> hours;
+  std::uint8_t hours_of_oldest_rules = 0;  // The newest judge the rest.
 };
 
 bool is_in(std::uint8_t set, std::size_t crowd) { return (set >> crowd & 1) != 0; }
@@ -67,22 +72,24 @@ class Stage {
       const Crowd& crowd = crowds[number];
       require(crowd.claim.position.on_earth() && crowd.host.on_earth(), "no roster has such a claim");
       const Families families = crowd.has_ipv6 ? (crowd.has_ipv4 ? kIpv4 | kIpv6 : kIpv6) : kIpv4;
-      cast_.resize(
-          cast_.size() + crowd.size % kLargestCrowd,
-          {number, {crowd.claim, families, crowd.founders ? rule4::Standing::of_founder() : rule4::Standing{}}});
+      cast_.resize(cast_.size() + crowd.size % kLargestCrowd,
+                   {number, {crowd.claim, families, crowd.founders ? KeptStanding::of_founder() : KeptStanding{}}});
     }
   }
 
-  void play(const Hour& hour, Epoch epoch) {
+  void play(const Rules& rules, const Hour& hour, Epoch epoch) {
     std::vector<Player*> listed;
-    std::vector<rule4::Subject> subjects;
+    std::vector<Auditee> subjects;
     for (Player& player : cast_) {
-      rule4::Standing& standing = player.subject.standing;
+      KeptStanding& standing = player.subject.standing;
       if (is_in(hour.readdressed, player.crowd)) standing = standing.at_new_address();
-      if (!is_in(hour.unlisted, player.crowd)) subjects.push_back(listed.emplace_back(&player)->subject);
+      player.subject.is_unlisted = is_in(hour.unlisted, player.crowd);
+      player.subject.is_dormant = is_in(hour.dormant, player.crowd);
+      player.subject.is_expected = !is_in(hour.unexpected, player.crowd);
+      if (!is_in(hour.away, player.crowd)) subjects.push_back(listed.emplace_back(&player)->subject);
     }
     if (listed.empty()) return;
-    const rule4::Draw draw = rule4::draw(subjects, hash_of("fuzz beacon", epoch));
+    const Draw draw = rules.draw_schedule(parameters_, subjects, hash_of("fuzz beacon", epoch));
     Measurements measurements;
     for (RelayIndex relay; relay.value < listed.size(); ++relay.value) {
       expect(draw.schedule.partners_of(relay).size() <= kMostPartners, "a relay has too many partners");
@@ -91,24 +98,24 @@ class Stage {
             report(hour, listed[relay.value]->crowd, listed[partner.value]->crowd, relay.value + partner.value));
       }
     }
-    const rule4::Judgement judgement = rule4::judge(model_, subjects, draw, measurements, epoch);
+    const Assessment judgement = rules.judge(parameters_, subjects, draw, measurements, epoch);
     if (!judgement.complete) return;
-    const Explainer explainer = rule4::explain(model_, subjects, draw, measurements, epoch);
+    const Explainer explainer = rules.explain(parameters_, subjects, draw, measurements, epoch);
     for (std::uint32_t relay = 0; relay < listed.size(); ++relay) {
       check_row(judgement.findings[relay], subjects[relay].claim);
       expect(explainer({relay}).finding == judgement.findings[relay], "an explanation is of another finding");
-      listed[relay]->subject.standing = canonical<rule4::Standing>(encode(judgement.standings[relay]));
+      listed[relay]->subject.standing = judgement.standings[relay];
     }
   }
 
  private:
   struct Player {
     std::size_t crowd = 0;
-    rule4::Subject subject;
+    Auditee subject;
   };
 
   RoundTrip report(const Hour& hour, std::size_t from, std::size_t to, std::uint32_t pair) const {
-    RoundTrip time = RoundTrip::of(model_.at(distance(crowds_[from].host, crowds_[to].host)).typical);
+    RoundTrip time = RoundTrip::of(parameters_.model.at(distance(crowds_[from].host, crowds_[to].host)).typical);
     for (const Twist& twist : hour.twists) {
       if (!is_in(twist.from, from) || !is_in(twist.to, to) || pair % std::max<int>(twist.one_in, 1) != 0) continue;
       time.units = twist.units + (twist.replaces ? 0 : time.units);
@@ -116,7 +123,7 @@ class Stage {
     return time;
   }
 
-  LatencyModel model_ = LatencyModel::built_in();
+  AuditParameters parameters_;
   std::vector<Crowd> crowds_;
   std::vector<Player> cast_;
 };
@@ -132,15 +139,21 @@ std::vector<Bytes> plays() {
                                   {4, kAmsterdam, kAmsterdam.position, false, true, false}};
   const Twist forged{0b1000, 0b1000, 1, true, 50};
   const Twist slow{0b0011, 0b0100, 1, false, 2000};
-  return {encode(Play{crowds, {{.twists = {forged}}}}),
-          encode(Play{crowds, {{}, {.unlisted = 0b0010}, {.readdressed = 0b0100, .twists = {forged, slow}}}})};
+  const std::vector<Hour> hours{{}, {.away = 0b0010}, {.readdressed = 0b0100, .twists = {forged, slow}}};
+  const Hour idle{.unlisted = 0b0100, .dormant = 0b1100, .unexpected = 0b1000};
+  return {encode(Play{crowds, {{.twists = {forged}}}}), encode(Play{crowds, hours}), encode(Play{crowds, hours, 2}),
+          encode(Play{crowds, hours, 3}), encode(Play{crowds, {idle, idle, {}}})};
 }
 
 void run_play(ByteView input) {
   const auto play = decode<Play>(input);
   require(play.crowds.size() <= kMostCrowds && play.hours.size() <= kMostHours, "it would take too long");
   Stage stage(play.crowds);
-  for (Epoch epoch; const Hour& hour : play.hours) stage.play(hour, epoch = epoch + 1);
+  static const RuleBook kBook = RuleBook::released();
+  for (Epoch epoch; const Hour& hour : play.hours) {
+    epoch = epoch + 1;
+    stage.play(*kBook.find(epoch.value <= play.hours_of_oldest_rules ? kOldestRules : kNewestRules), hour, epoch);
+  }
 }
 
 }  // namespace

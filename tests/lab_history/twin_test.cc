@@ -8,6 +8,11 @@
 namespace driftway::lab {
 namespace {
 
+// A relay can stay verified on an earlier epoch's proof, so only this shows what one epoch's fault costs.
+std::ptrdiff_t proved_anew(const std::vector<Finding>& findings) {
+  return std::ranges::count_if(findings, [](const Finding& finding) { return finding.basis != Basis::kNone; });
+}
+
 class TwinTest : public testing::Test {
  protected:
   using Fault = std::function<void(RoundTrip&)>;
@@ -18,31 +23,32 @@ class TwinTest : public testing::Test {
     state.epoch = Epoch{1};
     if (epoch == state.epoch) return {network, state};
     const Context calm(network, state);
-    const Assessment first = assess(network->genesis.audit, calm.subjects(), calm.draw,
-                                    layout.scenario({1}).measure(calm.schedule, {1}), {1});
+    const Assessment first = calm.rules->judge(network->genesis.audit, calm.subjects(), calm.draw,
+                                               layout.scenario({1}).measure(calm.schedule, {1}), {1});
     for (std::size_t relay = 0; relay < state.roster.size(); ++relay)
       state.roster[relay].standing = first.standings[relay];
     state.epoch = epoch;
     return {network, state};
   }
 
-  // In the second epoch, when the fault befalls the times of every other relay.
+  // In the second epoch, when the fault befalls the times of two relays in three.
   std::ptrdiff_t verified_after(const Fault& fault, Epoch first_fault) const {
     Twin twin(layout, network->genesis, {}, first_fault, 0);
     const Context calm = context_of({1});
     twin.judge(calm, layout.scenario({1}).measure(calm.schedule, {1}));
     const Context struck = context_of({2});
     Measurements measurements = layout.scenario({2}).measure(struck.schedule, {2});
-    for (std::uint32_t relay = 0; relay < layout.plan().relays; relay += 2) {
+    for (std::uint32_t relay = 0; relay < layout.plan().relays; ++relay) {
+      if (relay % 3 == 0) continue;
       std::for_each(measurements.begin() + struck.schedule.first[relay],
                     measurements.begin() + struck.schedule.first[relay + 1], fault);
     }
-    return std::ranges::count(twin.judge(struck, measurements), Status::kVerified, &Finding::status);
+    return proved_anew(twin.judge(struck, measurements));
   }
 
   const Layout layout{
       Plan{.relays = 120, .colluders = 0.15, .epoch_seconds = 60, .addresses = LoopbackBlock().addresses(6)}};
-  const std::shared_ptr<const Network> network = found_network(layout);
+  std::shared_ptr<const Network> network = found_network(layout);
 };
 
 TEST_F(TwinTest, MendsLostAndLateTimesFromTheFirstFaultOn) {
@@ -57,9 +63,11 @@ TEST_F(TwinTest, MendsLostAndLateTimesFromTheFirstFaultOn) {
   }
 }
 
-// As if a fault had cost most relays their standing, and so their part in the schedule. Only those count that
-// their own witnesses verify, since a founder with few partners still stands with its cohort.
+// As if a fault had cost most relays their standing, and so their part in version 4's schedule.
 TEST_F(TwinTest, WithItsOwnPairsIsSparedWhatAFaultDidToTheRuns) {
+  Genesis genesis = network->genesis;
+  genesis.format = genesis_format({4});
+  network = std::make_shared<const Network>(genesis);
   const auto verified_with = [&](Twin::Pairs pairs, bool is_struck) {
     Twin twin(layout, network->genesis, {}, {2}, 0, pairs);
     const Context calm = context_of({1});
@@ -70,8 +78,7 @@ TEST_F(TwinTest, WithItsOwnPairsIsSparedWhatAFaultDidToTheRuns) {
     }
     const Context next(network, state);
     const Measurements measurements = layout.scenario({2}).measure(next.schedule, {2});
-    return std::ranges::count_if(twin.judge(next, measurements),
-                                 [](const Finding& finding) { return finding.basis != Basis::kNone; });
+    return proved_anew(twin.judge(next, measurements));
   };
   const std::ptrdiff_t unharmed = verified_with(Twin::Pairs::kOfTheRun, false);
   EXPECT_EQ(verified_with(Twin::Pairs::kOwn, false), unharmed);

@@ -1,4 +1,5 @@
-// Pins all that version 3 seals, but for its schedule and scoring, which tests/vectors pins. These must never change.
+// Pins all that each version seals, but for its schedule and scoring, which tests/vectors pins. Those of a released
+// version must never change.
 #include <gmock/gmock.h>
 
 #include "frozen/rule_book/rule_book.h"
@@ -9,16 +10,17 @@ namespace driftway::testing {
 namespace sealed_bytes_test {
 namespace {
 
-RuleBook with_made_up_findings() {
+RuleBook with_made_up_findings(RuleVersion version) {
   RuleBook book = every_version();
-  Rules& third = book.versions.at(2);
-  third.draw_schedule = [frozen = book.versions.at(1).draw_schedule](const AuditParameters& parameters,
+  Rules& rules = book.versions.at(version.value - 1);
+  if (version >= kFirstRulesWithAttendance) rules.weights = hash_of("made-up weights", version);
+  rules.draw_schedule = [frozen = book.versions.at(1).draw_schedule](const AuditParameters& parameters,
                                                                      std::span<const Auditee> auditees,
                                                                      const Digest& beacon) {
     const Auditee founder{.claim = auditees.front().claim, .standing = KeptStanding::of_founder()};
     return frozen(parameters, std::vector(auditees.size(), founder), beacon);
   };
-  third.judge = [](const AuditParameters&, std::span<const Auditee> auditees, const Draw&, const Measurements&,
+  rules.judge = [](const AuditParameters&, std::span<const Auditee> auditees, const Draw&, const Measurements&,
                    Epoch epoch) {
     Assessment assessment{true};
     for (std::uint32_t relay = 0; relay < auditees.size(); ++relay) {
@@ -56,14 +58,19 @@ Body with_every_kind_of_part(const Chain& chain, std::uint32_t joiner, std::uint
   if (chain.context->takes_reports()) {
     auto report = body_of<Report>(chain.report(0).bytes);
     report.is_short = true;
+    report.pledges = chain.context->takes_attendance();
     body[Section::kReports].front() = chain.sign(key_of(0), Purpose::kReport, 0, report);
   }
   return body;
 }
 
+std::string hashes_in(const Statement& sealed) {
+  return fmt::format("block {}\nverdict {}\ntable {}\nstate {}\nstatement {}\n", to_hex(sealed.block),
+                     to_hex(sealed.verdict), to_hex(sealed.table), to_hex(sealed.next_state), to_hex(sealed.hash()));
+}
+
 // A day and two epochs, so that the unlisted relay is evicted and the joiners become steady.
-TEST(SealedBytes, OfVersion3AreReproduced) {
-  Chain chain(small_genesis(20, 7, {3}), with_made_up_findings());
+std::string hashes_of_a_day(Chain& chain) {
   std::string text = fmt::format("network {}\n", to_hex(encode(chain.network->id)));
   for (std::uint32_t epoch = 0; epoch < 26; ++epoch) {
     const Statement sealed =
@@ -73,11 +80,26 @@ TEST(SealedBytes, OfVersion3AreReproduced) {
             .statement;
     if (epoch != 1 && epoch != 25) continue;
     EXPECT_TRUE(sealed.complete);
-    text += fmt::format("block {}\nverdict {}\ntable {}\nstate {}\nstatement {}\n", to_hex(sealed.block),
-                        to_hex(sealed.verdict), to_hex(sealed.table), to_hex(sealed.next_state), to_hex(sealed.hash()));
+    text += hashes_in(sealed);
   }
   EXPECT_FALSE(find_relay(chain.context->state.roster, description_of(0).id));
-  EXPECT_EQ(text, R"(network f14b1d1bac0624cb6ebc1c5c8e003cd2fd8d49a572684018f31a33b5eea9f421
+  return text;
+}
+
+// Up to the last epoch of these rules, whose statement names the first state of the next.
+std::string hashes_of_a_switch(Chain& chain) {
+  Statement last;
+  for (const RuleVersion from = chain.context->state.rules; chain.context->state.rules == from;) {
+    Body body = chain.body();
+    for (Part& report : body[Section::kReports]) report = chain.report(report.slot, Microseconds{900}, from + 1);
+    last = chain.close(body).statement;
+  }
+  return hashes_in(last);
+}
+
+TEST(SealedBytes, OfVersion3AreReproduced) {
+  Chain chain(small_genesis(20, 7, {3}), with_made_up_findings({3}));
+  EXPECT_EQ(hashes_of_a_day(chain), R"(network f14b1d1bac0624cb6ebc1c5c8e003cd2fd8d49a572684018f31a33b5eea9f421
 block e1aa8d71abe38a73eaed5f8b0c7d0d8dcb176e5418261ec8948c79ffce400a35
 verdict 3431f38be61604ce7997c4511ff33fc0a0c0cdc08d2bf2781ca8e7d53afccaa8
 table f2a36cf5dc990347cd0cdbe7414042d07a38eff90ab20ad940a68a547a9f49e1
@@ -88,6 +110,67 @@ verdict 48f44770c93a917eb8a176aba5b16795c7db13d73a4602cdc05cd99b9f2baac3
 table ec96187fdf9333cbea925fdf74e75b92c909c800be858e33191a94f45180a4d1
 state b2054f174f2c63dacbc1cb3917e9a48dafa12c8fbee98ec9e2f60bf44725e8ae
 statement c1d4eeb2cbe395f2d7ab198e2ed9edb314704118f5e5f9704fe0c2557c9f0bea
+)");
+}
+
+// The source of release 0.4.0 gives these.
+TEST(SealedBytes, OfVersion4AreReproducedUpToTheSwitch) {
+  Chain chain(small_genesis(20, 7, {4}), with_made_up_findings({4}));
+  EXPECT_EQ(hashes_of_a_day(chain), R"(network 1e3855b39e12e764b782dc4721701c96c5577e0b1c98c2bd93a68941da8f6b63
+block 8495c103eedff9f2dddfbbb0b5e44aefa4f3fb715ca82b4388345bf6c2324e6a
+verdict 89e54fd10183f71028c65512225318ae742209f9d1c10197fd2a54947c3ea26a
+table f6fa6cc0b201dbf00ec9644af00b557efa7404544f4f4def4fa26ee96a6b0d9f
+state 4a1c1d89d4e2bfe46c7135bc8c2ea513b79c7b967bdeede89f651362ba1b3669
+statement d5ee6c97df5f00310fbe1d9e5305ea92260d977cfc0155e7d314fdb92b0bac1d
+block 2313500d171f27edcf374f65b33e2c933d88a329204daba7d7dbb0198045fced
+verdict d0a84b4ff125f55f69b2bcb03441894fbfa23047167ab39c1e19c5e935a5bf46
+table 801299b72aed8c3e93572ffe869eebaf1d43fa1b0c8258332f753a2244c8d0fc
+state d09435748da38c283e94923ea27abbcdf59a6d8f04fd4a53ad89cc770e1c5f13
+statement 61eb2bbdb104a184ea59b9d22e2833f9532796e8162bcb2360ee8bc5c512dfbb
+)");
+  EXPECT_EQ(hashes_of_a_switch(chain), R"(block f6600090f5ec40859b49d29ff626ba6e06d65fe3156b23a4c89c0f07be3fe401
+verdict 12d741e00100418e30a81701263b2e95fc70399acf916f40a4a95822ceb4340b
+table d0ff658d08ffbde128c798d6c58de5499400ada18ee2a57d1926e2f5d96cb8d9
+state 1ec27592597c9a377f29e5f7fd71e3f2be15ac71bab70fd9604ba48f1c6404a4
+statement 9ebb4e1c15aa21b3c691781feb4b24519a165736e358de703ee6e282edfb5479
+)");
+}
+
+TEST(SealedBytes, OfVersion5AreReproducedUpToASwitch) {
+  Chain chain(small_genesis(20, 7, {5}), with_made_up_findings({5}));
+  EXPECT_EQ(hashes_of_a_day(chain), R"(network 51f1ac7fd0241070e60154d45ab4a662fac8dc234f686dcfd5dc9f0c4e3facf8
+block 28dd8cfd3ecf3884c536f0aba895ab04b1f4295f7c7a7b4564e65b48e5469ef6
+verdict 2fd99d160a0ce0c29f6bd626b1e7b18220c2523c155ab67e5fcf297d4161b54a
+table 7bf398f2f9b2a29f5cac88eb19f1649fbb7c7cc098d9d761c0a9fb2355d97999
+state 02fcb52b1a1bc46b862b3fc85ce47198f7774f98ce43acb33a26b5c7226a95d8
+statement 5eed86fd8b73e4198cb25a779e2316934925b3ce4e319da3991e32ed3f8d125a
+block 48af8df996c1967bb4cc691b2c834942b0541b81ec6e531a7657bbaefa69e027
+verdict a260f31007665424e38ebaf3e00e6db08659f0988a0cf1c37f35ce2da866d3c1
+table a117d5a2f362baf10fc6b35e99fc902f3b3ebf04c62ebddca0ebbb19bdc75edd
+state 1e4013b5bdd58a180e4af1fa69a4bfd369c43b0431ceb4316c6460a54800ebd3
+statement 6816284265e9038515a3eef2d017fad5f61370d3186a515387353e889e98ebab
+)");
+  EXPECT_EQ(hashes_of_a_switch(chain), R"(block 370b170d49904fe8672bf7858e8afb7cd8b87ede10b4cf5e956ad2b23d3681ec
+verdict dbb047a38848c9efbe20363d08b76f2e2fdc6cbb3318ab207ca17e691368f897
+table 94b97bd758a5961bc0fa0c5718847dcc26b87ce9f2202d72a1a70bfc87018dcf
+state d902c1e08b284231c21ef399eda2b2c98763d38dbc6c4ad41f732c5c0fcb9080
+statement 7f767bce5c2438daff26aedc140bbbbd3ed413040e4215d7f463cd4cece7a90e
+)");
+}
+
+// The attendance that version 5 derives from a state that version 4 sealed.
+TEST(SealedBytes, OfTheFirstEpochAfterTheSwitchToVersion5AreReproduced) {
+  RuleBook book = with_made_up_findings({4});
+  book.versions.at(4) = with_made_up_findings({5}).versions.at(4);
+  Chain chain(small_genesis(20, 7, {4}), book);
+  chain.close(with_every_kind_of_part(chain, 20, 10));
+  hashes_of_a_switch(chain);
+  EXPECT_EQ(hashes_in(chain.close().statement),
+            R"(block 430c643fa23afb98aca2950fdfd3d02cb5e9936c964823603287e8def8ee1e49
+verdict f4207b50d9cc5aee5738f7751c75e7eec47a9a51caa8c3cca0c6a32043df6971
+table 5c29dbedb1f90fb77cd857ec313bb6d8c41901050c2810be144d51f844de46f6
+state d8eddfe90d466526fd03e58a6b3ba760528c0a9ed77be310d3199b1c040c72f0
+statement 2a4e93c8c86cf2bffaa2a9ccbeb8c88b6cd4d644df318dba148640abcc0fcfde
 )");
 }
 

@@ -15,9 +15,12 @@ constexpr std::uint32_t kIdsOfASet = 15;
 
 constexpr std::uint64_t last_closes(int closes) { return (std::uint64_t{1} << closes) - 1; }
 
+using ReplacedIds = ::testing::TestWithParam<std::uint16_t>;
+
 // The honest come first. Then come the operator's present ids, and the sets that it dropped at every 11th close.
 std::shared_ptr<const Context> with_sets(std::uint32_t sets, const std::function<void(State&)>& edit = {}) {
-  const auto network = std::make_shared<const Network>(small_genesis(kHonestIds + sets * kIdsOfASet, 4));
+  const auto network =
+      std::make_shared<const Network>(small_genesis(kHonestIds + sets * kIdsOfASet, 4, {ReplacedIds::GetParam()}));
   State state = first_state(network->genesis);
   state.epoch = {10'000'000};  // So old that no volunteer keeps more than it must.
   for (std::uint32_t relay = kHonestIds; relay < state.roster.size(); ++relay) {
@@ -26,6 +29,7 @@ std::shared_ptr<const Context> with_sets(std::uint32_t sets, const std::function
     state.roster[relay].closes = 11 * (set + 1);
   }
   if (edit) edit(state);
+  if (state.participation) state.participation = Participation::of_founders(state.roster);
   return std::make_shared<const Context>(network, std::move(state));
 }
 
@@ -53,14 +57,14 @@ bool is_complete_with_the_reports_of(const Context& context, std::uint32_t first
   return judgement_of(context, measurements).judgement.complete;
 }
 
-TEST(ReplacedIds, AreNotDrawnAsPeers) { EXPECT_NEAR(share_of_the_operator_among_peers(with_sets(3)), 0.15, 0.02); }
+TEST_P(ReplacedIds, AreNotDrawnAsPeers) { EXPECT_NEAR(share_of_the_operator_among_peers(with_sets(3)), 0.15, 0.02); }
 
-TEST(ReplacedIds, NeitherSpoilAnEpochByTheirSilenceNorCompleteOneByTheirReports) {
+TEST_P(ReplacedIds, NeitherSpoilAnEpochByTheirSilenceNorCompleteOneByTheirReports) {
   EXPECT_TRUE(is_complete_with_the_reports_of(*with_sets(3), 0, 55));
   EXPECT_FALSE(is_complete_with_the_reports_of(*with_sets(3), 55, kHonestIds + 3 * kIdsOfASet));
 }
 
-TEST(ReplacedIds, TakeNothingFromAnHonestKeepersShare) {
+TEST_P(ReplacedIds, TakeNothingFromAnHonestKeepersShare) {
   const auto share = [](const Context& context) {
     return Keepers(context).shares_of(std::span(&context.state.roster[0].entry.description, 1)).at(0).lots;
   };
@@ -68,7 +72,7 @@ TEST(ReplacedIds, TakeNothingFromAnHonestKeepersShare) {
   EXPECT_EQ(share(*with_sets(3)), share(*with_sets(1)));
 }
 
-TEST(ReplacedIds, AreNotTheHonestWhomABadDirectoryDrops) {
+TEST_P(ReplacedIds, AreNotTheHonestWhomABadDirectoryDrops) {
   const auto context = with_sets(1, [](State& state) {
     for (Relay& relay : state.roster) relay.closes = kClosesKept;
     for (Relay& relay : std::span(state.roster).first(70)) relay.unlisted = last_closes(5);
@@ -76,6 +80,8 @@ TEST(ReplacedIds, AreNotTheHonestWhomABadDirectoryDrops) {
   EXPECT_NEAR(share_of_the_operator_among_peers(context), 0.15, 0.02);
   EXPECT_FALSE(is_complete_with_the_reports_of(*context, 70, kHonestIds + kIdsOfASet));
 }
+
+INSTANTIATE_TEST_SUITE_P(UnderVersion, ReplacedIds, ::testing::Values(4, 5), ::testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace replaced_ids_test

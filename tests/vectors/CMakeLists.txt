@@ -12,3 +12,6 @@ set_target_properties(version5_vectors PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PRO
 target_link_libraries(version5_vectors PRIVATE driftway_rule Threads::Threads)
 add_test(NAME Vectors.OfVersion5AreReproduced
          COMMAND sh -c "\"$0\" 4 | diff \"$1\" -" $<TARGET_FILE:version5_vectors> ${CMAKE_CURRENT_SOURCE_DIR}/version5.txt)
+
+# For as long as version 5 is not released.
+add_custom_target(refresh_vectors COMMAND version5_vectors 4 > ${CMAKE_CURRENT_SOURCE_DIR}/version5.txt)
