@@ -79,7 +79,7 @@ class Crowd {
     }
     view_.epoch = {1};
     view_.caught_up = true;
-    for (const Gap& gap : kGaps) kinds_.insert(kinds_.end(), gap.percent, client_after(gap));
+    for (const Absence& gap : kGaps) kinds_.insert(kinds_.end(), gap.percent, client_after(gap));
   }
 
   void run() {
@@ -114,7 +114,7 @@ class Crowd {
     return first_wanted_ + static_cast<std::uint32_t>((time_.now() - begins_at_) / 1h);
   }
 
-  client::Client client_after(const Gap& gap) const {
+  client::Client client_after(const Absence& gap) const {
     const Epoch last_came = kLastBeforeStall + 1 - (gap.epochs == 0 ? kLastBeforeStall.value : gap.epochs);
     client::Checkpoint first = client::Checkpoint::of(*chain_.network);
     first.mirrors = names_;  // The log names none, so these stay.

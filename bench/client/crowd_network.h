@@ -7,7 +7,7 @@
 #include <bit>
 
 #include "bench/client/fiber.h"
-#include "client/http_transport.h"
+#include "client/system/http_transport.h"
 #include "http/server/response_writer.h"
 #include "http/server/shared_line.h"
 

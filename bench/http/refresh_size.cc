@@ -8,8 +8,8 @@
 
 #include "api/api.h"
 #include "bench/client/gaps.h"
-#include "client/http_transport.h"
 #include "client/refresh.h"
+#include "client/system/http_transport.h"
 #include "http/server/server.h"
 #include "lab/world/case_options.h"
 #include "lab/world/play.h"
@@ -157,7 +157,7 @@ class Clients {
       fmt::print("| {} | {:.1f} | {:.1f} | {:.2f} | {:.0f} |\n", name, sum.bytes / kTermEpochs / 1000,
                  sum.floor_bytes / kTermEpochs / 1000, sum.requests / kTermEpochs, sum.cpu_ms / kTermEpochs);
     };
-    fmt::print("| Gap | KB | Floor | Requests | Client's CPU, ms |\n|---|---|---|---|---|\n");
+    fmt::print("| Absence | KB | Floor | Requests | Client's CPU, ms |\n|---|---|---|---|---|\n");
     Cost mean;
     for (std::size_t gap = 0; gap < kGaps.size(); ++gap) {
       row(kGaps.at(gap).name, costs_.at(gap));

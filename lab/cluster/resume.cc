@@ -3,8 +3,8 @@
 #include <deque>
 #include <thread>
 
-#include "client/http_transport.h"
 #include "client/refresh.h"
+#include "client/system/http_transport.h"
 #include "files/whole_file.h"
 #include "lab/cluster/node_folder.h"
 #include "lab/cluster/process.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client_files.h"
+#include "client/system/client_files.h"
 #include "http/client/client.h"
 #include "log/genesis.h"
 #include "log/memory_archive.h"

@@ -1,148 +1,103 @@
-#include "capi/conversions.h"
+// The functions of a driftway_client that wait for their downloads, or take callbacks.
+#include "capi/core/choice.h"
+#include "capi/downloads.h"
 #include "client/diagnostics.h"
-#include "client/http_transport.h"
-#include "client/refresh.h"
+#include "client/system/blocking_transport.h"
 
 using namespace driftway;
 using namespace driftway::capi;
 using client::Cause;
 using client::Failure;
 
-struct driftway_client {  // NOLINT(readability-identifier-naming): named by the C interface.
-  std::optional<client::Client> loaded;
-  std::string error;
-  Bytes saved;
-  EgressOptions egress;
-  std::optional<Verdict> diagnostics;  // Until the next load or refresh.
-};
-
 namespace {
 
-template <typename Work>
-int guarded(driftway_client* handle, Work work) {
-  return code_of(work, handle->error);
-}
-
-client::Client& loaded(driftway_client* handle) {
-  if (!handle->loaded) throw Failure(Cause::kBadArgument, "no checkpoint is loaded");
-  return *handle->loaded;
-}
-
-WallTime time_of(std::int64_t seconds) {
-  if (seconds < 0 || seconds > std::int64_t{1} << 36)
-    throw Failure(Cause::kBadArgument, "the time {} is not in Unix seconds", seconds);
-  return WallTime{Seconds{seconds}};
-}
-
-std::unique_ptr<client::Transport> transport_of(const driftway_client& handle, const std::vector<Url>& named,
+std::unique_ptr<client::Transport> transport_of(const driftway_client& handle, const std::vector<std::string>& named,
                                                 driftway_download download, void* user) {
-  if (download != nullptr) return transport_over(download, user);
-  return make_http_transport(failing_as(Cause::kBadArgument, [&] { return Egress(handle.egress, named); }));
+  if (download != nullptr) return transport_over(download, user, handle.settings.patience);
+  return own_transport(handle.egress, {named.begin(), named.end()}, handle.settings.patience);
 }
 
-client::Client opened(driftway_bytes bytes) {
-  return failing_as(Cause::kBadFile, [&] { return client::Client::open({bytes.data, bytes.size}); });
-}
-
-// `from()` gives the sources, or the generator to draw mirrors with.
-template <typename From>
-int refresh_client(driftway_client* handle, From from, driftway_download download, void* user, std::int64_t now) {
-  return guarded(handle, [&] {
-    handle->diagnostics.reset();
-    auto sources = from();
-    std::vector<Url> named;
-    if constexpr (std::ranges::range<decltype(sources)>) named.assign(sources.begin(), sources.end());
-    const auto transport = transport_of(*handle, named, download, user);
-    const SteadyTime began_at = transport->now();
-    const auto problems = client::refresh(loaded(handle), sources, *transport, time_of(now));
-    try {
-      loaded(handle).verdict(time_of(now) + (transport->now() - began_at));
-    } catch (const Error& failure) {
-      std::string text = failure.what();
-      for (const auto& problem : problems) text += fmt::format("; {}: {}", problem.source, problem.cause);
-      throw Failure(client::cause_of(failure), "{}", text);
-    }
+int refresh_client(driftway_client* handle, std::optional<std::span<const char* const>> named,
+                   driftway_download download, void* user, std::int64_t now) {
+  return handle->guarded([&] {
+    client::RefreshOptions options = handle->begin_refresh();
+    if (named) options.sources.assign(named->begin(), named->end());
+    if (named && named->empty())
+      return handle->end_refresh({}, time_of(now));  // That must not come to mean any mirror.
+    const auto transport = transport_of(*handle, options.sources, download, user);
+    const auto clock = [&, began_at = transport->now()] { return time_of(now) + (transport->now() - began_at); };
+    Random random(system_entropy(), "client");
+    client::Refresh refresh(handle->loaded(), options, random, *transport, clock);
+    refresh.errands().finish();
+    handle->end_refresh(refresh.problems(), clock());
   });
 }
 
-Random secret_random() { return {system_entropy(), "client"}; }
-
 int select_relays(driftway_client* handle, const driftway_filter* filter, client::Breadth breadth, std::int64_t now,
                   driftway_visit visit, void* user) {
-  return guarded(handle, [&] {
+  return handle->guarded([&] {
     const driftway_filter asked = filter == nullptr ? driftway_filter{} : *filter;
     std::vector<driftway_setting> lists;
     if (asked.countries != nullptr) lists.push_back({"country", asked.countries});
     if (asked.excluded_countries != nullptr) lists.push_back({"not_in", asked.excluded_countries});
-    client::Filter parsed = selection_of(lists).filter;
+    client::Filter parsed = filter_of(lists);
     parsed.least_margin = asked.least_margin;
     parsed.breadth = asked.include_unverified == 0 ? breadth : client::Breadth::kAll;
 
-    const Verdict table = loaded(handle).verdict(time_of(now));
-    const client::Choice choice(handle->diagnostics ? *handle->diagnostics : table, parsed);
-    choice.require_enough();
-    const Verdict chosen = choice.chosen();  // A copy, since `visit` may refresh the client.
-    for (std::size_t row = 0; row < chosen.relays.size(); ++row) show(chosen, row, visit, user);
+    const auto snapshot = handle->snapshot(time_of(now));
+    const OwnedChoice choice(snapshot, client::Choice(snapshot->verdict, parsed), time_of(now));
+    for (std::size_t place = 0; place < choice.count; ++place) {
+      const OwnedChoice::Relay relay(choice, place);
+      visit(user, &relay);
+    }
   });
 }
 
 }  // namespace
 
-driftway_client* driftway_new() { return new (std::nothrow) driftway_client; }
-void driftway_free(driftway_client* client) { delete client; }
-const char* driftway_error(const driftway_client* client) { return client->error.c_str(); }
-
-int driftway_load(driftway_client* client, driftway_bytes trusted) {
-  return guarded(client, [&] {
-    client->loaded = opened(trusted);
-    client->diagnostics.reset();
-  });
-}
-
-int driftway_resume(driftway_client* client, driftway_bytes state, int64_t now) {
-  return guarded(client, [&] {
-    failing_as(Cause::kBadFile, [&] { loaded(client).resume(opened(state), time_of(now)); });
-    const Statement* held = loaded(client).statement();
-    if (client->diagnostics && (held == nullptr || held->epoch != client->diagnostics->epoch))
-      client->diagnostics.reset();
-  });
-}
-
-int driftway_save(driftway_client* client, driftway_bytes* state) {
-  return guarded(client, [&] {
-    client->saved = loaded(client).saved();
-    *state = {client->saved.data(), client->saved.size()};
-  });
+std::unique_ptr<client::Transport> capi::transport_over(driftway_download download, void* user, Milliseconds patience,
+                                                        std::stop_token stop) {
+  return std::make_unique<client::BlockingTransport>(
+      [download, user, stop = std::move(stop)](const std::string& source, const std::string& path) {
+        if (stop.stop_requested()) throw client::Cancelled();
+        driftway_bytes file{};
+        if (download(user, source.c_str(), path.c_str(), &file) != 0) throw Error("cannot get {}", path);
+        return Bytes(file.data, file.data + file.size);
+      },
+      patience);
 }
 
 int driftway_refresh(driftway_client* client, const char* const* sources, size_t source_count,
                      driftway_download download, void* user, int64_t now) {
-  const auto named = [&] { return std::vector<std::string>(sources, sources + source_count); };
-  return refresh_client(client, named, download, user, now);
+  return refresh_client(client, std::span(sources, source_count), download, user, now);
 }
 
 int driftway_refresh_from_mirrors(driftway_client* client, driftway_download download, void* user, int64_t now) {
-  return refresh_client(client, secret_random, download, user, now);
+  return refresh_client(client, std::nullopt, download, user, now);
 }
 
 int driftway_add_diagnostics(driftway_client* client, const char* const* sources, size_t source_count,
                              driftway_download download, void* user) {
-  return guarded(client, [&] {
-    client->diagnostics =
-        client::download_diagnostics(loaded(client), {sources, sources + source_count},
-                                     *transport_of(*client, {sources, sources + source_count}, download, user));
+  return client->guarded([&] {
+    client::RefreshOptions options = client->settings.refresh;
+    if (source_count != 0) options.sources.assign(sources, sources + source_count);
+    const client::Client& loaded = client->loaded();
+    Random random(system_entropy(), "diagnostics");
+    client->decoded = loaded.snapshot_of(client::download_diagnostics(
+        loaded, options.sources_for(loaded, random), *transport_of(*client, options.sources, download, user)));
   });
 }
 
 int driftway_next_refresh(driftway_client* client, int64_t now, int64_t* when) {
-  return guarded(client, [&] {
-    Random random = secret_random();
-    *when = seconds_of(client::next_refresh(loaded(client), time_of(now), random)) + 1;
-  });
+  return driftway_plan_refresh(client, system_entropy().bytes.data(), now, when);
+}
+
+const driftway_relay* driftway_pick_relay(const driftway_choice* choice) {
+  return driftway_relay_at(choice, driftway_pick(choice, system_entropy().bytes.data()));
 }
 
 int driftway_set_proxy(driftway_client* client, const char* proxy) {
-  return guarded(client, [&] {
+  return client->guarded([&] {
     if (proxy != nullptr && *proxy == '\0')
       throw Failure(Cause::kBadArgument, "the proxy is empty: pass NULL for none");
     client->egress.proxy = proxy == nullptr ? "" : proxy;
@@ -150,16 +105,9 @@ int driftway_set_proxy(driftway_client* client, const char* proxy) {
 }
 
 int driftway_set_ca_file(driftway_client* client, const char* path) {
-  return guarded(client, [&] {
+  return client->guarded([&] {
     if (path != nullptr && *path == '\0') throw Failure(Cause::kBadArgument, "the path is empty: pass NULL for none");
     client->egress.ca_file = path == nullptr ? "" : path;
-  });
-}
-
-int driftway_summarize(driftway_client* client, int64_t now, driftway_summary* summary) {
-  return guarded(client, [&] {
-    const Verdict verdict = loaded(client).verdict(time_of(now));
-    *summary = summary_of(verdict, *loaded(client).statement());
   });
 }
 

@@ -1,9 +1,12 @@
-#include "client/follower.h"
+#include "client/system/follower.h"
 
+#include <fmt/ranges.h>
 #include <unistd.h>
 
-#include "capi/conversions.h"
-#include "client/http_transport.h"
+#include "capi/core/choice.h"
+#include "capi/downloads.h"
+#include "client/system/http_transport.h"
+#include "client/system/selection.h"
 
 using namespace driftway;
 using namespace driftway::capi;
@@ -29,12 +32,6 @@ struct OwnedSnapshot : driftway_snapshot {
   std::shared_ptr<const client::Snapshot> held;
 };
 
-struct OwnedChoice : driftway_choice {
-  std::shared_ptr<const client::Snapshot> held;
-  client::Selected selected;
-  std::string account_text;
-};
-
 client::Follower& running(driftway_follower* handle) {
   if (handle == nullptr) throw Failure(Cause::kBadArgument, "the follower is NULL");
   if (handle->is_inherited()) throw Failure(Cause::kBadArgument, "the follower is from before a fork: start another");
@@ -47,10 +44,29 @@ std::filesystem::path path_of(std::string_view text) {
   return std::filesystem::absolute(text);
 }
 
+Egress egress_of(const EgressOptions& options, const std::vector<Url>& named) {
+  return failing_as(Cause::kBadArgument, [&] { return Egress(options, named); });
+}
+
+client::Selection selection_of(std::span<const driftway_setting> settings) {
+  client::Settings copied;
+  for_each_setting(settings, [&](std::string_view name, std::string_view value) { copied.emplace_back(name, value); });
+  return {copied, client::Spelling::kSetting};
+}
+
+OwnedChoice::RouterAt routers_of(const client::Selected& selected) {
+  if (!selected.consensus) return {};
+  return [kept = selected.consensus, routers = selected.routers](std::size_t place) {
+    const TorRouter& router = *routers[place];
+    return RouterTexts{router.fingerprint, router.nickname, fmt::to_string(fmt::join(router.flags, ",")),
+                       router.bandwidth};
+  };
+}
+
 client::SessionOptions session_of(std::span<const driftway_setting> settings, driftway_download download, void* user) {
   client::SessionOptions options;
   EgressOptions chosen;
-  Seconds patience = kDefaultSourcePatience;
+  ClientSettings common;
   for_each_setting(settings, [&](std::string_view name, std::string_view value) {
     if (name == "checkpoint") {
       options.checkpoint = path_of(value);
@@ -58,34 +74,37 @@ client::SessionOptions session_of(std::span<const driftway_setting> settings, dr
       options.state = path_of(value);
     } else if (name == "no_state") {
       options.keeps_default_state = !client::flag_value(value);
-    } else if (name == "from") {
-      options.sources.emplace_back(value);
     } else if (name == "proxy" || name == "ca_file") {
       require(download == nullptr, "it has no effect on the caller's own downloads");
       name == "proxy" ? chosen.proxy = value : chosen.ca_file = path_of(value);
-    } else if (name == "timeout") {
-      patience = Seconds{client::number_value(value, 1, kLongestSourcePatience.count())};
     } else if (name == "diagnostics") {
       options.diagnostics = client::flag_value(value);
     } else {
-      throw Invalid("there is no such setting");
+      common.set(name, value);
     }
     require(options.keeps_default_state || options.state.empty(), "state and no_state exclude each other");
   });
+  options.sources = common.refresh.sources;
+  options.grace = common.grace;
+  const Milliseconds patience = common.patience;
   if (download != nullptr) {
     options.new_transport = [=](std::stop_token stop) {
       return transport_over(download, user, patience, std::move(stop));
     };
     return options;
   }
-  const Egress egress =
-      failing_as(Cause::kBadArgument, [&] { return Egress(chosen, {options.sources.begin(), options.sources.end()}); });
+  const Egress egress = egress_of(chosen, {options.sources.begin(), options.sources.end()});
   prepare_http_for_exit();
   options.new_transport = [=](std::stop_token stop) { return make_http_transport(egress, patience, std::move(stop)); };
   return options;
 }
 
 }  // namespace
+
+std::unique_ptr<client::Transport> capi::own_transport(const EgressOptions& egress, const std::vector<Url>& named,
+                                                       Milliseconds patience) {
+  return make_http_transport(egress_of(egress, named), patience);
+}
 
 const char* driftway_last_error() { return last_error.c_str(); }
 
@@ -122,7 +141,7 @@ int driftway_take_snapshot(driftway_follower* follower, const driftway_snapshot*
   *snapshot = nullptr;
   const auto take = [&] {
     const auto held = running(follower).snapshot();
-    *snapshot = new OwnedSnapshot{{summary_of(held->verdict, held->statement), seconds_of(held->successor_due)}, held};
+    *snapshot = new OwnedSnapshot{{summary_of(*held), seconds_of(held->successor_due)}, held};
   };
   return code_of(take, last_error);
 }
@@ -137,29 +156,21 @@ int driftway_choose(const driftway_snapshot* snapshot, const driftway_setting* s
     const auto& held = static_cast<const OwnedSnapshot*>(snapshot)->held;
     const client::Selection selection = selection_of({settings, setting_count});
     const WallTime now = SystemClock().now().wall;
-    client::check_is_valid(held->statement, now);
-    client::Selected selected(held->verdict, selection, now);
-    selected.choice.require_enough();
-    std::string account = selected.choice.account();
-    const driftway_choice counted{.count = selected.choice.rows().size()};
-    auto* made = new OwnedChoice{counted, held, std::move(selected), std::move(account)};
-    made->account = made->account_text.c_str();
-    *choice = made;
+    client::check_is_valid(held->statement, now, held->grace);
+    const client::Selected selected(held->verdict, selection, now);
+    *choice = new OwnedChoice(held, selected.choice, now, routers_of(selected));
   };
   return code_of(choose, last_error);
 }
-
-void driftway_choice_free(const driftway_choice* choice) { delete static_cast<const OwnedChoice*>(choice); }
 
 int driftway_visit_choice(const driftway_choice* choice, size_t first, size_t count, driftway_visit visit, void* user) {
   const auto visit_rows = [&] {
     if (choice == nullptr || first > choice->count || count > choice->count - first) {
       throw Failure(Cause::kBadArgument, "the choice has no such relay");
     }
-    const auto& owned = *static_cast<const OwnedChoice*>(choice);
-    const auto& [chosen, consensus, routers] = owned.selected;
     for (std::size_t place = first; place < first + count; ++place) {
-      show(owned.held->verdict, chosen.rows()[place], visit, user, consensus ? routers[place] : nullptr);
+      const OwnedChoice::Relay relay(OwnedChoice::of(choice), place);
+      visit(user, &relay);
     }
   };
   return code_of(visit_rows, last_error);

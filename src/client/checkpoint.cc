@@ -1,6 +1,7 @@
 #include "client/checkpoint.h"
 
 #include "client/failure.h"
+#include "log/context.h"
 #include "log/term.h"
 
 namespace driftway::client {
@@ -17,7 +18,7 @@ std::vector<Digest> follow_any(Checkpoint& checkpoint, const auto& handovers, Ep
         checked != nullptr && statement == *checked && committee_hash(handover.successor) == statement.next_committee;
     known ? term.pass_to(handover.successor) : term.hand_over(handover);
     if (leaving) leaving(checkpoint, statement);
-    passed.push_back(checkpoint.committee_id());
+    checkpoint.trail.former = passed.emplace_back(checkpoint.committee_id());
     checkpoint.term_start = term.start;
     checkpoint.committee = term.committee;
   }
@@ -26,13 +27,16 @@ std::vector<Digest> follow_any(Checkpoint& checkpoint, const auto& handovers, Ep
 
 }  // namespace
 
-Checkpoint Checkpoint::of(const Network& network) {
-  const Genesis& genesis = network.genesis;
-  return {.network = network.id,
+Checkpoint Checkpoint::of(const Network& network) { return of(network.genesis); }
+
+// A client judges nothing, so it checks only what it uses. Genesis::check would bring every rule and the whole map.
+Checkpoint Checkpoint::of(const Genesis& genesis) {
+  require(genesis.format >= kFormatVersion, "its format is not one that this program reads");
+  return {.network = genesis.network(),
           .term_epochs = genesis.term_epochs,
           .epoch_length = genesis.epoch_length,
           .in_office_at = genesis.first_close,
-          .committee = keys_of(first_state(genesis).committee),
+          .committee = keys_of(first_committee(genesis.founders, genesis.seats, genesis.committee_seed)),
           .mirrors = mirrors_of(genesis.founders)};
 }
 
@@ -68,6 +72,30 @@ std::vector<Digest> Checkpoint::follow(std::span<const Handover> handovers, Epoc
 std::vector<Digest> Checkpoint::follow(std::span<const AggregateHandover> handovers, Epoch epoch,
                                        const Statement* checked) {
   return follow_any(*this, handovers, epoch, checked);
+}
+
+// Older committees' keys may have leaked, and could seal a base with any electorate. So only these two count.
+Digest Checkpoint::follow(const RestartProof& proof, Epoch first_epoch, const Leaving& leaving) {
+  const RestartRecord& record = proof.restart.record;
+  require(may_restart_from(record.base), "the restart is from another term");
+  Checkpoint sealer{.network = network,
+                    .term_epochs = term_epochs,
+                    .epoch_length = epoch_length,
+                    .term_start = record.base - record.base.value % term_epochs,
+                    .committee = proof.base_committee};
+  require(sealer.committee_id() == (serves(record.base) ? committee_id() : trail.former),
+          "the restart follows a committee that is not trusted");
+  const auto attempt = std::ranges::find(record.attempts, first_epoch, &Attempt::first_epoch);
+  require(attempt != record.attempts.end() && first_epoch > term_start, "the restart begins at another epoch");
+  std::vector<CommitteeKeys> seated = proof.check(network, term_epochs, std::array{committee_hash(sealer.committee)});
+
+  if (leaving && serves(record.base)) leaving(*this, proof.base.statement);
+  const Digest left = committee_id();
+  term_start = first_epoch;
+  committee = std::move(seated.at(attempt - record.attempts.begin()));
+  trail.former.reset();
+  trail.restarts.push_back({record.base, first_epoch});
+  return left;
 }
 
 void Checkpoint::renew(const AggregateSeal& seal, WallTime now) {

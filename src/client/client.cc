@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/visit.h"
+#include "log/genesis.h"
 
 namespace driftway::client {
 namespace {
@@ -25,6 +26,8 @@ void add_new(std::vector<Value>& list, const std::vector<Value>& more, const std
   }
 }
 
+Failure no_verdict() { return {Cause::kNoVerdict, "no source has given a verdict that passes the checks"}; }
+
 Digest checksum(ByteView state) { return hash_bytes("saved state", state); }
 
 // A static mirror ignores a query, so it has the pages as files. Each is named for its first term. Empty if it has
@@ -39,20 +42,48 @@ std::vector<Handover> copied_page_with(const Checkpoint& checkpoint, const Sourc
   }
 }
 
+// The source's index is only a hint, and one that has none has seen no restart.
+std::optional<Gap> restart_towards(Epoch epoch, const Checkpoint& checkpoint, const Source& source) try {
+  for (const Gaps gaps = gaps_at(source, "/v1/restarts/index"); const Gap& gap : gaps.all) {
+    const Epoch first = gap.record.first_epoch();
+    if (first > checkpoint.term_start && first <= epoch && checkpoint.may_restart_from(gap.record.base)) return gap;
+  }
+  return std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
-Client::Client(Checkpoint checkpoint) : memory_{.checkpoint = std::move(checkpoint)} { memory_.checkpoint.check(); }
+Seconds Snapshot::expired_for(WallTime now) const {
+  return now > statement.valid_until ? std::chrono::ceil<Seconds>(now - statement.valid_until) : Seconds{};
+}
 
-Client Client::open(ByteView bytes) {
-  const Memory blank;
-  const bool is_genesis = !text_of(bytes).starts_with({blank.magic.data(), blank.magic.size()});
-  require(Reader(bytes.subspan(is_genesis ? 0 : blank.magic.size())).get<std::uint8_t>() != 1,
-          "it is of format 1, whose networks have moved by a relaunch. Remove it, and start again from a checkpoint of "
-          "the new network");
-  if (is_genesis) return Client(Checkpoint::of(Network(decode<Genesis>(bytes))));
+Client::Client(Checkpoint checkpoint, Pins pins)
+    : additions_{.pins = std::move(pins)}, memory_{.checkpoint = std::move(checkpoint)} {
+  memory_.checkpoint.check();
+  additions_.pins.check();
+}
+
+Client Client::open(const ByteView file) {
+  const auto begins_as = [](ByteView bytes, const auto& blank) {
+    return text_of(bytes).starts_with({blank.magic.data(), blank.magic.size()});
+  };
+  require(!begins_as(file, SignedCheckpoint()), "it is a signed checkpoint, which only serves to renew another");
+  const bool has_additions = begins_as(file, Additions());
+  const auto additions = has_additions ? Reader(file).get<Additions>() : Additions();
+  const ByteView bytes = file.subspan(has_additions ? encode(additions).size() : 0);
+  const bool is_genesis = !has_additions && !begins_as(bytes, Memory());
+  require(
+      Reader(bytes.subspan(is_genesis ? 0 : std::min(bytes.size(), Memory().magic.size()))).get<std::uint8_t>() != 1,
+      "it is of format 1, whose networks have moved by a relaunch. Remove it, and start again from a checkpoint of "
+      "the new network");
+  if (is_genesis) return Client(Checkpoint::of(decode<Genesis>(bytes)));
+  require(begins_as(bytes, Memory()), "it is damaged");
   Reader reader(bytes);
   auto memory = reader.get<Memory>();
-  Client client(std::move(memory.checkpoint));
+  Client client(std::move(memory.checkpoint), additions.pins);
+  client.additions_ = additions;
   client.memory_.held = std::move(memory.held);
   // A checkpoint file ends here, and so does a state that is older than checksums.
   if (const std::size_t left = bytes.size() - encode(client.memory_).size(); left != 0) {
@@ -60,7 +91,7 @@ Client Client::open(ByteView bytes) {
     if (left > encode(client.past_, Digest{}).size()) client.from_future_ = reader.get<Statement>();
     const auto sum = reader.get<Digest>();
     reader.finish();
-    require(sum == checksum(bytes.first(bytes.size() - sum.bytes.size())), "it is damaged");
+    require(sum == checksum(file.first(file.size() - sum.bytes.size())), "it is damaged");
     for (const MirrorAddress& mirror : client.past_.mirrors) require(mirror.addresses.families() != 0, "it is damaged");
   }
   if (const std::optional<Held>& held = client.memory_.held) {
@@ -74,9 +105,13 @@ Client Client::open(ByteView bytes) {
 }
 
 Bytes Client::saved() const {
-  if (!memory_.held) return encode(memory_);
-  const bool keeps_proof = from_future_ && from_future_->epoch > memory_.held->statement.epoch;
-  Bytes state = keeps_proof ? encode(memory_, past_, *from_future_) : encode(memory_, past_);
+  Writer writer;
+  if (additions_ != Additions()) writer.put(additions_);
+  writer.put(memory_);
+  if (!memory_.held) return writer.take();
+  writer.put(past_);
+  if (from_future_ && from_future_->epoch > memory_.held->statement.epoch) writer.put(*from_future_);
+  Bytes state = writer.take();
   std::ranges::copy(checksum(state).bytes, std::back_inserter(state));
   return state;
 }
@@ -103,6 +138,20 @@ bool Client::remember_mirrors(const std::vector<MirrorAddress>& mirrors) {
   return past_.mirrors.size() > before;
 }
 
+// It claims no descent from the old committee, since only this client's pins say so.
+void Client::renew(Checkpoint vouched, WallTime now) {
+  require(vouched.network == checkpoint().network, "it is of another network");
+  require(vouched.term_start >= checkpoint().term_start, "it is older than the one held");
+  require(!vouched.is_too_old(now), "it is too old to trust");
+  if (vouched.in_office_at > now + kClockSlack) {
+    throw Failure(Cause::kWrongClock, "it is dated after the time on this clock, which must be wrong");
+  }
+  Client renewed(std::move(vouched), pins());
+  renewed.grace_ = grace_;
+  renewed.remember_mirrors(known_mirrors());
+  *this = std::move(renewed);
+}
+
 void Client::resume(Client saved, WallTime now) {
   const Checkpoint& theirs = saved.checkpoint();
   if (theirs.network != checkpoint().network) throw Error("the state and the checkpoint are from different networks");
@@ -110,10 +159,11 @@ void Client::resume(Client saved, WallTime now) {
   if (is_same_term && theirs.committee_id() != checkpoint().committee_id()) {
     throw Error("the state and the checkpoint name different committees for epoch {}", theirs.term_start.value);
   }
-  // Its past has no gaps, so if that reaches back to this term it must have this committee.
+  // Only a restart leaves a gap in its past, so if that reaches back to this term it must have this committee.
   const bool is_later = theirs.term_start > checkpoint().term_start;
   const std::size_t terms_later = (theirs.term_start.value - checkpoint().term_start.value) / theirs.term_epochs;
-  if (is_later && terms_later <= saved.past_.committees.size() && !saved.descends_from(checkpoint())) {
+  const bool has_skipped = saved.restarted_at() > checkpoint().term_start;  // The checkpoint may name an orphan's.
+  if (is_later && !has_skipped && terms_later <= saved.past_.committees.size() && !saved.descends_from(checkpoint())) {
     throw Error("the state stems from another committee than the checkpoint's, so one of them is forged");
   }
   const auto rank = [&](const Client& client) {
@@ -121,6 +171,8 @@ void Client::resume(Client saved, WallTime now) {
     return std::tuple(is_same_term || !client.checkpoint().is_too_old(now), client.checkpoint().term_start,
                       held != nullptr, held != nullptr ? held->epoch : Epoch{}, client.checkpoint().in_office_at);
   };
+  saved.additions_.pins = pins();
+  saved.grace_ = grace_;
   if (rank(saved) > rank(*this)) std::swap(*this, saved);
   if (saved.from_future_ && descends_from(saved.checkpoint())) note_sealed(*saved.from_future_, now);
   const std::vector<MirrorAddress> their_mirrors = saved.known_mirrors();
@@ -133,11 +185,13 @@ void Client::resume(Client saved, WallTime now) {
 
 void Client::refresh(const Source& source, WallTime now, Approach approach, const Proven& proven) {
   memory_.checkpoint.check_age(now);
-  Visit visit(memory_, source, now, proven);
+  Visit visit(*this, source, now, proven);
   std::optional<Held> taken = visit.take_latest(approach);
-  if (!taken) return check_is_valid(*statement(), now);
+  if (!taken) return client::check_is_valid(*statement(), now, grace_);
   Checkpoint checkpoint = visit.checkpoint();
   const std::vector<Digest>& passed = visit.passed();
+  const Trail trail = std::exchange(checkpoint.trail, {});
+  if (!trail.restarts.empty()) additions_.restarted_at = trail.restarts.back().first_epoch;
   std::vector<MirrorAddress> named = mirrors_of(decode<Verdict>(taken->table));
   if (!named.empty()) checkpoint.mirrors = with_second_addresses(std::move(named), known_mirrors());
 
@@ -165,25 +219,35 @@ WallTime Client::successor_due() const {
 }
 
 bool Client::is_valid(WallTime now) const {
-  return memory_.held && client::is_valid(memory_.held->statement, now) && !has_slow_clock(now);
+  return memory_.held && client::is_valid(memory_.held->statement, now, grace_) && !has_slow_clock(now);
 }
 
 bool Client::is_current(WallTime now) const { return is_valid(now) && now < successor_due(); }
 
 Verdict Client::table() const {
-  if (!memory_.held) throw Failure(Cause::kNoVerdict, "no source has given a verdict that passes the checks");
+  if (!memory_.held) throw no_verdict();
   return decode<Verdict>(memory_.held->table);
 }
 
-Verdict Client::verdict(WallTime now) const {
+void Client::check_is_valid(WallTime now) const {
   if (from_future_ && has_slow_clock(now)) check_clock(*from_future_, now);
-  if (memory_.held) check_is_valid(memory_.held->statement, now);
+  if (!memory_.held) throw no_verdict();
+  client::check_is_valid(memory_.held->statement, now, grace_);
+}
+
+Verdict Client::verdict(WallTime now) const {
+  check_is_valid(now);
   return table();
+}
+
+std::shared_ptr<const Snapshot> Client::snapshot_of(Verdict table) const {
+  return std::make_shared<const Snapshot>(
+      Snapshot{std::move(table), *statement(), successor_due(), grace_, restarted_at()});
 }
 
 // A static mirror has only `latest`. A cache may keep that a moment longer or shorter than it keeps the table.
 Verdict Client::full_verdict(const Source& source) const {
-  if (!memory_.held) throw Failure(Cause::kNoVerdict, "no source has given a verdict that passes the checks");
+  if (!memory_.held) throw no_verdict();
   const Statement& held = memory_.held->statement;
   Bytes bytes = source("/v1/epochs/latest/verdict");
   if (verdict_hash(bytes) != held.verdict) bytes = source(fmt::format("/v1/epochs/{}/verdict", held.epoch.value));
@@ -205,20 +269,24 @@ std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source&
       is_static = more.empty();
     }
     if (is_static) more = checkpoint.follow(copied_page_with(checkpoint, source), epoch, nullptr, leaving);
-    if (more.empty() || (more.size() < kHandoversAPage && !checkpoint.serves(epoch) && ++short_pages > 1)) {
-      throw Error("it does not show who succeeded the committee of epoch {}", checkpoint.term_start.value);
-    }
     std::ranges::copy(more, std::back_inserter(passed));
+    if (checkpoint.serves(epoch) || more.size() >= kHandoversAPage || (!more.empty() && ++short_pages <= 1)) continue;
+    const std::optional<Gap> gap = restart_towards(epoch, checkpoint, source);
+    if (!gap) throw Error("it does not show who succeeded the committee of epoch {}", checkpoint.term_start.value);
+    const RestartProof proof = restart_at(source, fmt::format("/v1/restarts/{}", gap->proven_under.value));
+    passed.push_back(checkpoint.follow(proof, gap->record.first_epoch(), leaving));
+    is_static = false;
+    short_pages = 0;
   }
   return passed;
 }
 
-bool is_valid(const Statement& statement, WallTime now) {
-  return now <= statement.valid_until && !is_in_future(statement, now);
+bool is_valid(const Statement& statement, WallTime now, Milliseconds grace) {
+  return now - grace <= statement.valid_until && !is_in_future(statement, now);
 }
 
-void check_is_valid(const Statement& statement, WallTime now) {
-  if (now > statement.valid_until) {
+void check_is_valid(const Statement& statement, WallTime now, Milliseconds grace) {
+  if (now - grace > statement.valid_until) {
     throw Failure(Cause::kExpired, "the verdict of epoch {} expired {} minutes ago", statement.epoch.value,
                   minutes_between(statement.valid_until, now));
   }

@@ -1,8 +1,11 @@
 // What a client believes, and the checks by which it comes to. It does no I/O, and trusts no source.
 #pragma once
 
+#include <memory>
+
 #include "client/checkpoint.h"
 #include "client/failure.h"
+#include "client/pins.h"
 #include "client/served_files.h"
 #include "log/verdict.h"
 
@@ -12,14 +15,39 @@ namespace driftway::client {
 // its statement, which is a hundredth of a refresh.
 enum class Approach : std::uint8_t { kDirect, kStatementFirst };
 
+inline constexpr std::chrono::hours kLongestGrace{24};  // For which a user may go on with an expired verdict.
+
+// A checked verdict. It never changes, so threads may share it.
+struct Snapshot {
+  Verdict verdict;
+  Statement statement;
+  WallTime successor_due;
+  Milliseconds grace{};
+  std::optional<Epoch> restarted_at;
+
+  WallTime usable_until() const { return std::min(statement.valid_until, WallTime::max() - grace) + grace; }
+  Seconds expired_for(WallTime now) const;  // Rounded up, so 0 only while it is valid.
+};
+
 class Client {
  public:
   // From the bytes of a genesis file, a checkpoint or `saved()`. Throws Invalid.
   static Client open(ByteView bytes);
-  explicit Client(Checkpoint checkpoint);
+  explicit Client(Checkpoint checkpoint, Pins pins = {});
 
   Bytes saved() const;  // Without a verdict, this is a checkpoint file.
   const Checkpoint& checkpoint() const { return memory_.checkpoint; }
+
+  const Pins& pins() const { return additions_.pins; }
+  // The first epoch after the last restart that it has followed.
+  std::optional<Epoch> restarted_at() const { return additions_.restarted_at; }
+
+  // From now on a verdict counts as valid for so long after its expiry. That is the user's choice, and is not saved.
+  void allow_expired(Milliseconds grace) { grace_ = grace; }
+  Milliseconds grace() const { return grace_; }
+
+  // Starts again from a checkpoint that its pins vouch for. Throws Error unless that is young, and of this network.
+  void renew(Checkpoint vouched, WallTime now);
 
   const std::vector<MirrorAddress>& former_mirrors() const { return past_.mirrors; }
   std::vector<MirrorAddress> known_mirrors() const;   // The checkpoint's, and then the former.
@@ -28,7 +56,8 @@ class Client {
   bool remember_mirrors(const std::vector<MirrorAddress>& mirrors);  // As former ones. Returns whether any was new.
 
   // Keeps the later of what this client and an earlier run know, so it never goes back. A committee that is too old to
-  // trust never replaces one that is not. Throws Error if they are of different networks or rival committees.
+  // trust never replaces one that is not. It keeps its own pins. Throws Error if they are of different networks or
+  // rival committees.
   void resume(Client saved, WallTime now);
 
   // Takes the source's latest verdict. Throws Error, and changes nothing, if the source fails, or offers a verdict that
@@ -58,8 +87,10 @@ class Client {
   bool is_current(WallTime now) const;
   bool is_valid(WallTime now) const;
 
-  Verdict table() const;                // See log/table.h. Throws Error if there is none.
-  Verdict verdict(WallTime now) const;  // The same, but it also throws unless that is valid.
+  Verdict table() const;                    // See log/table.h. Throws Error if there is none.
+  Verdict verdict(WallTime now) const;      // The same, but it also throws unless that is valid.
+  void check_is_valid(WallTime now) const;  // Throws as that does.
+  std::shared_ptr<const Snapshot> snapshot_of(Verdict table) const;  // Its own, with or without diagnostics.
   // Downloads the verdict that the table was made from, with its diagnostics. Throws Error unless the source has it.
   Verdict full_verdict(const Source& source) const;
   const Statement* statement() const { return memory_.held ? &memory_.held->statement : nullptr; }
@@ -81,24 +112,36 @@ class Client {
     std::vector<Digest> committees;      // Checkpoint::committee_id of those before the present one.
   };
 
+  // If a file has any of these, it begins with them.
+  struct Additions {
+    std::array<char, 8> magic{'d', 'r', 'i', 'f', 't', 'a', 'd', 'd'};
+    Pins pins;
+    std::optional<Epoch> restarted_at;
+
+    bool operator==(const Additions&) const = default;
+  };
+
   class Visit;
 
   void remember(const Past& more);
 
+  Additions additions_;
   Memory memory_;
   Past past_;
   std::optional<Statement> from_future_;
+  Milliseconds grace_{};
   bool is_retrying_ = false;
   bool was_crowded_out_ = false;
 };
 
-// Asks `source` for handovers until `checkpoint` is the committee of `epoch`, and returns as Checkpoint::follow does.
-// Throws Error if it cannot get there.
+// Asks `source` for handovers and restarts until `checkpoint` is the committee of `epoch`, and returns as
+// Checkpoint::follow does. Throws Error if it cannot get there.
 std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source,
                               const Checkpoint::Leaving& leaving = {});
 
-bool is_valid(const Statement& statement, WallTime now);
-void check_is_valid(const Statement& statement, WallTime now);  // Throws a Failure that says why it is not.
+bool is_valid(const Statement& statement, WallTime now, Milliseconds grace = {});
+// Throws a Failure that says why it is not.
+void check_is_valid(const Statement& statement, WallTime now, Milliseconds grace = {});
 
 // Whether the epoch closed well after `now`. A clock that is far behind would take old verdicts and old
 // committees for current ones.

@@ -18,11 +18,7 @@ Verdict with_diagnostics(Verdict table, const Verdict& full) {
 
 }  // namespace
 
-Verdict download_diagnostics(const Client& client, std::vector<std::string> sources, Transport& transport) {
-  if (sources.empty()) {
-    Random random(system_entropy(), "diagnostics");
-    sources = draw_mirrors(client.checkpoint().mirrors, random, client.former_mirrors());
-  }
+Verdict download_diagnostics(const Client& client, std::span<const std::string> sources, Transport& transport) {
   std::optional<Verdict> verdict;
   const Errand errand{.run = [&](const Source& source) { verdict = client.full_verdict(source); },
                       .waits = kWaitsForFullVerdict,

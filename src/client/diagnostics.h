@@ -6,8 +6,7 @@
 namespace driftway::client {
 
 // The client's table, with the scores and estimates of the full verdict. Nothing else is taken from that, since it has
-// only one hour's doubts. It comes from the first of `sources` that has it, or with none from a mirror. Throws Error if
-// none has.
-Verdict download_diagnostics(const Client& client, std::vector<std::string> sources, Transport& transport);
+// only one hour's doubts. It comes from the first of `sources` that has it. Throws Error if none has.
+Verdict download_diagnostics(const Client& client, std::span<const std::string> sources, Transport& transport);
 
 }  // namespace driftway::client

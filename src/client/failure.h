@@ -1,6 +1,8 @@
 // Why a client has no relays to offer, in a form that a program can act on.
 #pragma once
 
+#include <functional>
+
 #include "base/error.h"
 
 namespace driftway::client {
@@ -28,6 +30,8 @@ class Failure : public Error {
 
   Cause cause;
 };
+
+using Notice = std::function<void(const std::string&)>;  // Takes what a user should know, though it is no failure.
 
 // Not an Error, so that no source or file is blamed for it on its way out.
 struct Cancelled : std::exception {

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/quoted_text.h"
+#include "client/blocks.h"
 #include "client/failure.h"
 #include "geo/zone_map.h"
 
@@ -182,6 +183,13 @@ void Choice::remove_unless(std::string blamed, std::string words, const std::fun
   Removal removal{std::move(blamed), std::move(words)};
   for (const std::size_t row : std::exchange(rows_, {})) (passes(row) ? rows_ : removal.rows).push_back(row);
   if (!removal.rows.empty()) removals_.push_back(std::move(removal));
+}
+
+std::vector<double> Choice::weights() const {
+  std::vector<AddressBlocks> blocks;
+  blocks.reserve(rows_.size());
+  for (const std::size_t row : rows_) blocks.push_back(blocks_of(verdict_->relays[row].addresses));
+  return weights_of(blocks);
 }
 
 Verdict Choice::chosen() const {

@@ -29,6 +29,8 @@ struct Filter {
 std::uint32_t number_value(std::string_view text, std::uint32_t least, std::uint32_t most);
 bool flag_value(std::string_view text);  // "1" or "0".
 
+using Settings = std::vector<std::pair<std::string, std::string>>;  // By name, as the C library takes them.
+
 // How a message names a setting: "--not-in", or "not_in".
 enum class Spelling : std::uint8_t { kOption, kSetting };
 std::string spelled(std::string_view setting, Spelling spelling);
@@ -44,7 +46,8 @@ class Choice {
   void keep_if(std::string_view setting, std::string_view how, const std::function<bool(std::size_t row)>& passes);
 
   const std::vector<std::size_t>& rows() const { return rows_; }
-  Verdict chosen() const;  // The verdict with only those.
+  std::vector<double> weights() const;  // In step with those, as in blocks.h.
+  Verdict chosen() const;               // The verdict with only those.
 
   // "removed 3 as not verified, 20 by --not-in", of all relays or of those that claim one country. Empty if none was.
   std::string account(std::optional<Country> claiming = {}) const;

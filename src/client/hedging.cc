@@ -37,37 +37,42 @@ struct FileNeeded : std::exception {
   std::string path;
 };
 
+}  // namespace
+
 // An errand blocks on its source. To follow several sources on one thread, it is run again over the files that a source
 // has sent so far, until it asks for no other. A source's `held` files count as another source, after all the real
 // ones.
-class Hedging {
+class Errands::Hedging {
  public:
   Hedging(std::span<const std::string> sources, Transport& transport, const Errand& errand)
       : sources_(sources), transport_(transport), errand_(errand), usual_wait_(transport.usual_wait() * errand.waits) {
     for (std::size_t source = 0; source < sources.size(); ++source) queue_.emplace(began_at_, source);
   }
 
-  std::vector<Problem> run() {
-    while (!is_done_ && !(queue_.empty() && attempts_.empty()) && !is_out_of_time()) {
-      const SteadyTime until = std::min(deadline_, !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
-                                                   : may_thin_last() ? std::min(hedge_at_, give_up_at())
-                                                                     : give_up_at());
-      // Also when that time has passed, since an answer may have come while this machine was busy.
-      if (std::optional<Reply> reply = transport_.wait(until)) {
-        take(std::move(*reply));
-      } else if (is_out_of_time()) {
-        break;
-      } else if (queue_.empty()) {
-        if (until == give_up_at()) break;
-        ++hedges_;
-        thin_out();
-        postpone_hedge(hedge_wait());
-      } else if (is_on_course()) {
-        postpone_hedge(usual_wait_);
-      } else if (!excuse_sources(transport_.now() - until)) {
-        start_next();
-      }
+  std::optional<SteadyTime> next() {
+    if (is_done_ || has_given_up_ || (queue_.empty() && attempts_.empty()) || is_out_of_time()) return std::nullopt;
+    until_ = std::min(deadline_, !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
+                                 : may_thin_last() ? std::min(hedge_at_, give_up_at())
+                                                   : give_up_at());
+    return until_;  // Also when that time has passed, since an answer may have come while this machine was busy.
+  }
+
+  void resume(std::optional<Reply> reply) {
+    if (reply) return take(std::move(*reply));
+    has_given_up_ = is_out_of_time() || (queue_.empty() && until_ == give_up_at());
+    if (has_given_up_) return;
+    if (queue_.empty()) {
+      ++hedges_;
+      thin_out();
+      postpone_hedge(hedge_wait());
+    } else if (is_on_course()) {
+      postpone_hedge(usual_wait_);
+    } else if (!excuse_sources(transport_.now() - until_)) {
+      start_next();
     }
+  }
+
+  std::vector<Problem> end() {
     leave_the_rest();
     return std::move(problems_);
   }
@@ -191,6 +196,7 @@ class Hedging {
   }
 
   void take(Reply reply) {
+    errand_.on_reply(reply);
     const std::size_t source = reply.id;
     attempts_.at(source).bytes_received += reply.bytes_received;
     if (!errand_.has_fallback()) last_without_fallback_ = transport_.now();
@@ -319,6 +325,7 @@ class Hedging {
   SteadyTime began_at_ = transport_.now();
   SteadyTime deadline_ = errand_.deadline;
   SteadyTime hedge_at_ = began_at_;
+  SteadyTime until_;
   SteadyTime last_start_ = began_at_;
   SteadyTime last_without_fallback_ = began_at_;
   std::multimap<SteadyTime, std::size_t> queue_;  // Sources, by when they may be asked. Retries are after began_at_.
@@ -331,13 +338,44 @@ class Hedging {
   bool has_excused_ = false;
   bool was_thinned_ = false;
   bool is_done_ = false;
+  bool has_given_up_ = false;
   std::vector<Problem> problems_;
 };
 
-}  // namespace
+std::string told(std::span<const Problem> problems) {
+  std::string text;
+  for (const auto& [source, cause] : problems) text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", source, cause);
+  return text;
+}
+
+Errands::Errands(Transport& transport) : transport_(transport) {}
+Errands::~Errands() = default;
+
+void Errands::add(std::vector<std::string> sources, Errand errand, Then then) {
+  waiting_.push_back({std::move(sources), std::move(errand), std::move(then)});
+}
+
+std::optional<SteadyTime> Errands::next() {
+  while (!waiting_.empty()) {
+    Waiting& first = waiting_.front();
+    if (!running_) running_ = std::make_unique<Hedging>(first.sources, transport_, first.errand);
+    if (const std::optional<SteadyTime> until = running_->next()) return until;
+    std::vector<Problem> problems = std::exchange(running_, nullptr)->end();
+    const Then then = std::move(first.then);
+    waiting_.pop_front();
+    then(std::move(problems));
+  }
+  return std::nullopt;
+}
+
+void Errands::resume(std::optional<Reply> reply) { running_->resume(std::move(reply)); }
 
 std::vector<Problem> ask_in_turn(std::span<const std::string> sources, Transport& transport, const Errand& errand) {
-  return Hedging(sources, transport, errand).run();
+  std::vector<Problem> problems;
+  Errands errands(transport);
+  errands.add({sources.begin(), sources.end()}, errand, [&](std::vector<Problem> met) { problems = std::move(met); });
+  errands.finish();
+  return problems;
 }
 
 }  // namespace driftway::client

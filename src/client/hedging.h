@@ -1,6 +1,9 @@
 // Gets files from sources of which some are dead, busy, slow or lying.
 #pragma once
 
+#include <deque>
+#include <memory>
+
 #include "client/served_files.h"
 #include "client/transport.h"
 #include "http/client/url.h"
@@ -11,6 +14,8 @@ struct Problem {
   Url source;
   std::string cause;
 };
+
+std::string told(std::span<const Problem> problems);  // "SOURCE: CAUSE; SOURCE: CAUSE"
 
 struct Errand {
   // Returns once it is done, or throws Error to pass over the source. It is run again from the start after each
@@ -26,10 +31,47 @@ struct Errand {
   std::function<bool()> has_fallback = [] { return false; };
   // Whether to leave the other sources alone, when so many have said that they are busy.
   std::function<bool(int)> has_asked_enough = [](int /*busy_replies*/) { return false; };
+  std::function<void(const Reply&)> on_reply = [](const Reply&) {};
 };
 
-// Asks the sources in order until the errand is done with one. The next is asked as soon as one fails, and beside it if
-// it is slow (a hedged request). Returns what was wrong with those that it passed over.
+// Errands that run one after another, and never block: whoever drives them does the waiting.
+class Errands {
+ public:
+  explicit Errands(Transport& transport);
+  Errands(const Errands&) = delete;
+  Errands& operator=(const Errands&) = delete;
+  ~Errands();
+
+  Transport& transport() const { return transport_; }
+
+  // It will ask the sources in order until the errand is done with one. The next is asked as soon as one fails, and
+  // beside it if it is slow (a hedged request). `then` gets what was wrong with those that were passed over. It may add
+  // more errands, and what it throws comes out of `next`.
+  using Then = std::function<void(std::vector<Problem>)>;
+  void add(std::vector<std::string> sources, Errand errand, Then then);
+
+  // Until when to wait for the transport's next reply. Empty once all errands have ended.
+  std::optional<SteadyTime> next();
+  void resume(std::optional<Reply> reply);  // With that reply, or with none once that time has come.
+
+  void finish() {
+    while (const std::optional<SteadyTime> until = next()) resume(transport_.wait(*until));
+  }
+
+ private:
+  class Hedging;
+  struct Waiting {
+    std::vector<std::string> sources;
+    Errand errand;
+    Then then;
+  };
+
+  Transport& transport_;
+  std::deque<Waiting> waiting_;
+  std::unique_ptr<Hedging> running_;  // The first of those.
+};
+
+// One errand, run to its end.
 std::vector<Problem> ask_in_turn(std::span<const std::string> sources, Transport& transport, const Errand& errand);
 
 }  // namespace driftway::client

@@ -1,72 +1,15 @@
 #include "client/mirrors.h"
 
-#include <cmath>
 #include <map>
-#include <numeric>
 #include <set>
+
+#include "client/blocks.h"
 
 namespace driftway::client {
 namespace {
 
 constexpr std::size_t kMostDrawn = 48;  // Were three in four useless, one client in a million would draw no other.
 constexpr std::size_t kMostFormerDrawn = 16;
-constexpr std::size_t kIpv4BlockBytes = 3;
-constexpr std::size_t kIpv6BlockBytes = 6;
-
-std::vector<Bytes> blocks_of(const Addresses& addresses) {
-  std::vector<Bytes> blocks;
-  if (const auto& ipv4 = addresses.ipv4)
-    blocks.emplace_back(ipv4->bytes.begin(), ipv4->bytes.begin() + kIpv4BlockBytes);
-  if (const auto& ipv6 = addresses.ipv6)
-    blocks.emplace_back(ipv6->bytes.begin(), ipv6->bytes.begin() + kIpv6BlockBytes);
-  return blocks;
-}
-
-// Each block has one share of the clients, and its mirrors divide that as evenly as their other blocks let them
-// (max-min fairness). A mirror draws on both its blocks, since either address may be an unproven second one. So no
-// block ever has over one share, and a mirror that names another's block takes from it no more than its own weight.
-std::vector<double> weights_of(const std::vector<std::vector<Bytes>>& blocks_by_mirror) {
-  struct Share {
-    double left = 1;
-    std::set<std::size_t> waiting;
-    double each() const { return left / static_cast<double>(waiting.size()); }
-  };
-  std::map<Bytes, Share> shares;
-  for (std::size_t mirror = 0; mirror < blocks_by_mirror.size(); ++mirror) {
-    for (const Bytes& block : blocks_by_mirror[mirror]) shares[block].waiting.insert(mirror);
-  }
-  std::set<std::pair<double, Share*>> tightest_first;
-  for (auto& [block, share] : shares) tightest_first.emplace(share.each(), &share);
-
-  std::vector<double> weights(blocks_by_mirror.size());
-  while (!tightest_first.empty()) {
-    const auto [weight, tightest] = *tightest_first.begin();
-    const std::size_t mirror = *tightest->waiting.begin();
-    weights[mirror] = weight;
-    for (const Bytes& block : blocks_by_mirror[mirror]) {
-      Share& share = shares.at(block);
-      tightest_first.erase({share.each(), &share});
-      share.left -= weight;
-      share.waiting.erase(mirror);
-      if (!share.waiting.empty()) tightest_first.emplace(share.each(), &share);
-    }
-  }
-  return weights;
-}
-
-// A race of exponential times, so that each is first with a chance in proportion to its weight.
-std::vector<std::size_t> weighted_order(const std::vector<double>& weights, Random& random) {
-  constexpr std::uint64_t kSteps = std::uint64_t{1} << 53;
-  std::vector<double> times;
-  times.reserve(weights.size());
-  for (const double weight : weights) {
-    times.push_back(-std::log(static_cast<double>(random.below(kSteps) + 1) / kSteps) / weight);
-  }
-  std::vector<std::size_t> order(weights.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](std::size_t each) { return times[each]; });
-  return order;
-}
 
 std::vector<MirrorAddress> named_among(std::vector<MirrorAddress> all) {
   std::erase_if(all, [](const MirrorAddress& each) { return each.port == 0 || each.addresses.families() == 0; });
@@ -75,14 +18,14 @@ std::vector<MirrorAddress> named_among(std::vector<MirrorAddress> all) {
 }
 
 std::vector<std::string> draw(std::span<const MirrorAddress> mirrors, std::size_t most, Random& random) {
-  std::vector<std::vector<Bytes>> blocks;
+  std::vector<AddressBlocks> blocks;
   for (const MirrorAddress& mirror : mirrors) blocks.push_back(blocks_of(mirror.addresses));
   std::vector<std::size_t> left = weighted_order(weights_of(blocks), random);
 
   std::vector<std::string> drawn;
   std::vector<std::string> second_addresses;
   while (!left.empty() && drawn.size() < most) {
-    std::set<Bytes> had_turn;
+    std::set<AddressBlock> had_turn;
     for (const std::size_t next : std::exchange(left, {})) {
       if (drawn.size() == most) break;
       if (had_turn.contains(blocks[next].front()) || had_turn.contains(blocks[next].back())) {

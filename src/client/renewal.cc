@@ -1,198 +1,142 @@
 #include "client/renewal.h"
 
-#include <set>
-
-#include "client/client.h"
-#include "client/hedging.h"
-#include "http/client/url_text.h"
+#include <fmt/ranges.h>
 
 namespace driftway::client {
 namespace {
 
-constexpr Seconds kLongestBusy{60};
 constexpr std::chrono::days kMostBackdating{1};  // It comes off the time for which the checkpoint is trusted.
-constexpr std::chrono::days kMostOverstay{1};    // Wrong clocks may date a seal after its term's last.
+constexpr int kWaitsForCheckpoint = 4;
 
-// Whoever has one name has all those below it. Under a suffix such as co.uk, this errs on the safe side.
-std::string_view domain_of(std::string_view host) {
-  const std::size_t last_dot = host.rfind('.');
-  const bool is_address = host.starts_with('[') || host.find_first_not_of("0123456789.") == host.npos;
-  return is_address || last_dot == host.npos ? host : host.substr(host.substr(0, last_dot).rfind('.') + 1);
+// It goes on from where it had got to, so that no handover is checked again after each download.
+void follow_source(Shown& shown, const Source& source, WallTime now) {
+  Checkpoint& checkpoint = shown.current;
+  const auto bundle = bundle_at(source, "/v1/epochs/latest/bundle");
+  const Statement& latest = bundle.seal.statement;
+  require(latest.network == checkpoint.network, "it is of another network");
+  follow_to(checkpoint, latest.epoch, source, [&](const Checkpoint& left, const Statement& last) {
+    shown.succession.push_back(left.committee_id());
+    // The latest may turn out to be an orphan, whose restart only the committee before can prove.
+    const bool is_needed = (is_valid(last, now) && last.closed_at >= now - kMostBackdating) ||
+                           (last.epoch + 1 == latest.epoch && last.closed_at >= now - kLongestTrust / 2);
+    if (shown.outgoing || !is_needed) return;
+    shown.outgoing.emplace(left).in_office_at = std::min(last.closed_at, now);
+  });
+  checkpoint.renew(bundle.seal, now);
+  check_clock(latest, now);
+  require(!checkpoint.is_too_old(now), "its latest verdict is too old to trust");
+  checkpoint.learn_mirrors(decode<Verdict>(bundle.unpack({})));
+  shown.succession.push_back(checkpoint.committee_id());
 }
 
-// The hosts whose word counts.
-class Vouchers {
- public:
-  explicit Vouchers(const Egress& egress) : egress_(egress) {}
-
-  // `senders` gave the files that `node` was asked for.
-  void add(const Url& node, std::span<const Sender> senders) {
-    const std::string& host = senders.front().host;
-    const bool is_own = egress_.way_to(node).proxy.url.empty() && names_loopback(node.with_secret());
-    if (!is_own && (!is_authenticated(node) || std::ranges::count(hosts_, domain_of(host), domain_of) != 0)) return;
-    for (const Sender& sender : senders) {
-      if (sender.host != host || (!is_own && addresses_.contains(sender.address))) return;
-    }
-    for (const Sender& sender : senders) {
-      if (!sender.address.empty()) addresses_.insert(sender.address);
-    }
-    hosts_.push_back(host);
-    has_own_ = has_own_ || is_own;
-  }
-
-  bool has_own() const { return has_own_; }
-  bool suffice() const { return has_own_ || hosts_.size() >= kLeastVouchingHosts; }
-  const std::vector<std::string>& hosts() const { return hosts_; }
-
- private:
-  // Only Tor proves an .onion name. Any other proxy hands it to a resolver, whose answer proves nothing.
-  bool is_authenticated(const Url& node) const {
-    return scheme_of(node.with_secret()) == "https" ||
-           (egress_.way_to(node).proxy.is_socks() && names_onion(node.with_secret()));
-  }
-
-  const Egress& egress_;
-  std::vector<std::string> hosts_;
-  std::set<std::string> addresses_;
-  bool has_own_ = false;
-};
-
-// Before any is asked: whether they would suffice if each answered by itself.
-void check_may_vouch(std::span<const Url> nodes, const Egress& egress) {
-  Vouchers named(egress);
-  for (const Url& node : nodes) named.add(node, std::array{Sender{.host = host_of(node.with_secret())}});
-  if (named.suffice()) return;
-  throw Error(
-      "the starting committee is over {} days old, so a stranger with its keys could forge every later one. Name your "
-      "own node, on loopback and with no proxy, or at least {} nodes of different operators, at https URLs, or at "
-      ".onion ones with Tor's SOCKS port as the proxy (found {})",
-      kLongestTrust.count(), kLeastVouchingHosts, named.hosts().size());
+[[noreturn]] void fail_to_renew(std::string_view cause) {
+  throw Failure(Cause::kCheckpointTooOld, "the checkpoint is over {} days old, and could not be renewed: {}",
+                kLongestTrust.count(), cause);
 }
 
-Reply download_patiently(Transport& transport, const Url& node, const std::string& path) {
-  const SteadyTime last_try = transport.now() + kLongestBusy;
-  Reply reply = transport.get(node.with_secret(), path);
-  while (reply.retry_after && transport.now() + *reply.retry_after <= last_try) {
-    transport.wait(transport.now() + *reply.retry_after);
-    reply = transport.get(node.with_secret(), path);
-  }
-  return reply;
-}
-
-struct Shown {
-  Checkpoint current;
-  std::optional<Checkpoint> outgoing;  // The earliest before it whose last verdict is still valid.
-  std::vector<Digest> succession;      // The ids of all its committees, from the start to the current one.
-};
-
-Shown shown_by(const Url& node, Checkpoint checkpoint, Transport& transport, WallTime now, Vouchers& vouchers) {
-  std::vector<Sender> senders;
-  std::optional<Checkpoint> outgoing;
-  std::vector<Digest> succession;
-  const Source source = [&](const std::string& path) {
-    Reply reply = download_patiently(transport, node, path);
-    // A node that has not caught up by now is in a stall. A checkpoint has its seal's own date.
-    if (reply.failure.contains(kNotCaughtUp) || reply.cause_is_lost)
-      reply = download_patiently(transport, node, held_path(path));
-    senders.push_back(reply.sender);
-    return std::move(reply).required();
+void renew_by_keys(Errands& errands, Client& client, WallTime now, std::function<void(const std::string&)> then) {
+  const auto take = [&client, now](const Source& source) {
+    client.renew(SignedCheckpoint::open(source(""), client.pins().renew_keys), now);
   };
-  try {
-    const auto bundle = bundle_at(source, "/v1/epochs/latest/bundle");
-    require(bundle.seal.statement.network == checkpoint.network, "it is of another network");
-    succession =
-        follow_to(checkpoint, bundle.seal.statement.epoch, source, [&](const Checkpoint& left, const Statement& last) {
-          if (outgoing || !is_valid(last, now) || last.closed_at < now - kMostBackdating) return;
-          outgoing.emplace(left).in_office_at = std::min(last.closed_at, now);
-        });
-    checkpoint.renew(bundle.seal, now);
-    check_clock(bundle.seal.statement, now);
-    require(!checkpoint.is_too_old(now), "its latest verdict is too old to trust");
-    checkpoint.learn_mirrors(decode<Verdict>(bundle.unpack({})));
-  } catch (const Error& cause) {
-    throw Error("{} gives no checkpoint: {}", node, cause.what());
-  }
-  vouchers.add(node, senders);
-  succession.push_back(checkpoint.committee_id());
-  return {std::move(checkpoint), std::move(outgoing), std::move(succession)};
-}
-
-// Whether the source has signed handovers to a committee that is not in `vouched`, or shows that its last one had left
-// office before the date that it has there. Either takes a quorum's keys, so nobody can make that up against a true
-// history whose keys are safe.
-bool contradicts(const Source& source, Checkpoint followed, const Shown& vouched) {
-  const Checkpoint& last = vouched.current;
-  const auto is_rival = [&](const Checkpoint& committee) {
-    return committee.term_start <= last.term_start &&
-           std::ranges::count(vouched.succession, committee.committee_id()) == 0;
-  };
-  bool does = false;
-  try {
-    follow_to(followed, last.term_start + last.term_epochs, source,
-              [&](const Checkpoint& left, const Statement& final) {
-                does = does || is_rival(left) ||
-                       (left.term_start == last.term_start && final.closed_at < last.in_office_at - kMostOverstay);
+  errands.add(client.pins().renew_from,
+              {.run = take, .waits = kWaitsForCheckpoint, .deadline = errands.transport().deadline()},
+              [&client, now, then = std::move(then)](const std::vector<Problem>& problems) {
+                if (client.checkpoint().is_too_old(now)) fail_to_renew(told(problems));
+                then("a pinned key");
               });
-  } catch (const Error&) {
-    return does || is_rival(followed);  // As far as it has led. The last term has no handover yet.
-  }
-  return does;
 }
 
-// The hosts that vouch may all be a forger's. But it did not choose the mirrors that the old file names, and one honest
-// one among those is enough to expose it.
-void check_against_old_mirrors(const Checkpoint& start, const Shown& vouched, Transport& transport) {
-  Random random(system_entropy(), "renewal");
-  bool is_contradicted = false;
-  const auto ask = [&](const Source& source) {
-    is_contradicted = contradicts(source, start, vouched);
-    require(is_contradicted, "it shows no other history");
-  };
-  ask_in_turn(draw_mirrors(start.mirrors, random), transport,
-              {.run = ask, .deadline = transport.deadline(), .has_fallback = [] { return true; }});
-  if (!is_contradicted) return;
-  throw Error(
-      "a mirror that the old file names shows another signed history than these nodes do. So old keys have leaked, and "
-      "one of the two is forged. Ask your own node, or get a checkpoint from whoever supplied this program");
+// Over years some hosts will be gone, so not all need answer. But any that shows another signed history stops it.
+void take_word_of_most(const std::vector<Shown>& answers, Client& client, WallTime now,
+                       const std::function<void(const std::string&)>& then) {
+  std::vector<Shown> shown;
+  std::vector<Url> vouchers;
+  std::vector<std::string_view> failures;
+  for (const Shown& answer : answers) {
+    if (answer.failure.empty()) {
+      shown.push_back(answer);
+      vouchers.push_back(answer.node);
+    } else {
+      failures.push_back(answer.failure);
+    }
+  }
+  try {
+    if (shown.size() <= failures.size()) {
+      throw Error("over half of its {} pinned hosts must answer; {}", answers.size(), fmt::join(failures, "; "));
+    }
+    client.renew(agreed_by(shown), now);
+  } catch (const Error& cause) {
+    fail_to_renew(cause.what());
+  }
+  then(fmt::format("{}", fmt::join(vouchers, " and ")));
+}
+
+void ask_next_host(Errands& errands, Client& client, WallTime now, std::vector<Shown> answers,
+                   std::function<void(const std::string&)> then) {
+  const std::vector<std::string>& hosts = client.pins().renew_from;
+  if (answers.size() == hosts.size()) return take_word_of_most(answers, client, now, then);
+  const Url host = hosts[answers.size()];
+  ask_for_checkpoint(
+      errands, host, client.checkpoint(), now, errands.transport().now() + kLongestDownloadTime,
+      [&errands, &client, now, answers = std::move(answers), then = std::move(then)](Shown shown) mutable {
+        answers.push_back(std::move(shown));
+        ask_next_host(errands, client, now, std::move(answers), std::move(then));
+      });
 }
 
 }  // namespace
 
-Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& transport, const Egress& egress,
-                WallTime now) {
-  if (nodes.empty()) throw Error("no node is named");
-  if (start.is_too_old(now)) check_may_vouch(nodes, egress);
-  Vouchers vouchers(egress);
-  const Shown vouched = shown_by(nodes.front(), start, transport, now, vouchers);
-  Checkpoint first = vouched.current;
-  std::optional<Checkpoint> outgoing = vouched.outgoing;
-  for (const Url& node : nodes.subspan(1)) {
-    const auto [other, its_outgoing, its_succession] = shown_by(node, start, transport, now, vouchers);
-    if (other.term_start != first.term_start || other.committee != first.committee) {
+// A node that has not caught up is in a stall, and its held files serve: a checkpoint has its seal's own date.
+void ask_for_checkpoint(Errands& errands, const Url& node, const Checkpoint& start, WallTime now, SteadyTime deadline,
+                        std::function<void(Shown)> then) {
+  const auto shown = std::make_shared<Shown>(Shown{.node = node, .failure = "it did not answer", .current = start});
+  const Errand errand{.run =
+                          [shown, now](const Source& source) {
+                            follow_source(*shown, source, now);
+                            shown->failure.clear();
+                          },
+                      .waits = kWaitsForCheckpoint,
+                      .takes_held = true,
+                      .deadline = deadline,
+                      .on_reply =
+                          [shown](const Reply& reply) {
+                            if (reply.file) shown->senders.push_back(reply.sender);
+                          }};
+  errands.add({node.with_secret()}, errand, [shown, then = std::move(then)](const std::vector<Problem>& problems) {
+    if (!shown->failure.empty()) {
+      shown->failure = fmt::format("{} gives no checkpoint: {}", shown->node,
+                                   problems.empty() ? shown->failure : problems.back().cause);
+    }
+    then(std::move(*shown));
+  });
+}
+
+Checkpoint agreed_by(std::span<const Shown> all) {
+  Checkpoint first = all.front().current;
+  std::optional<Checkpoint> outgoing = all.front().outgoing;
+  for (const Shown& other : all.subspan(1)) {
+    if (other.current.committee_id() != first.committee_id()) {
       throw Error(
           "{} and {} show different committees, from epochs {} and {}. Unless one has just taken over, one of the two "
           "lags or lies",
-          nodes.front(), node, first.term_start.value, other.term_start.value);
+          all.front().node, other.node, first.term_start.value, other.current.term_start.value);
     }
-    first.in_office_at = std::min(first.in_office_at, other.in_office_at);
+    first.in_office_at = std::min(first.in_office_at, other.current.in_office_at);
     // A forged succession can end in the true committee, so all must show the same one before that too.
-    if (encode(outgoing) != encode(its_outgoing)) outgoing.reset();
+    if (encode(outgoing) != encode(other.outgoing)) outgoing.reset();
   }
   if (outgoing) {
     outgoing->mirrors = std::move(first.mirrors);
     first = std::move(*outgoing);
   }
-  if (!start.is_too_old(now)) return {std::move(first)};
-  if (!vouchers.suffice()) {
-    throw Error(
-        "{} different hosts must answer, and {} did{}{}. Nodes that redirect to one host, or share its domain or "
-        "address, count "
-        "once, and one that redirects only some files does not count",
-        kLeastVouchingHosts, vouchers.hosts().size(), vouchers.hosts().empty() ? "" : ": ",
-        fmt::join(vouchers.hosts(), " and "));
-  }
-  if (!vouchers.has_own()) check_against_old_mirrors(start, vouched, transport);
-  return {std::move(first), vouchers.hosts()};
+  first.trail = {};
+  return first;
+}
+
+void renew_by_pins(Errands& errands, Client& client, WallTime now, std::function<void(const std::string&)> then) {
+  if (client.pins().renew_from.empty()) client.checkpoint().check_age(now);
+  if (!client.pins().renew_keys.empty()) return renew_by_keys(errands, client, now, std::move(then));
+  ask_next_host(errands, client, now, {}, std::move(then));
 }
 
 }  // namespace driftway::client

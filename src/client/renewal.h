@@ -1,26 +1,30 @@
-// Makes a fresh checkpoint from one of any age.
+// Gets a fresh checkpoint. An old committee's keys may have leaked, so its handovers alone never make one.
 #pragma once
 
-#include "client/checkpoint.h"
-#include "client/transport.h"
-#include "http/client/egress.h"
+#include "client/client.h"
+#include "client/hedging.h"
 
 namespace driftway::client {
 
-inline constexpr std::size_t kLeastVouchingHosts = 3;
-
-struct Renewal {
-  Checkpoint checkpoint;
-  std::vector<std::string> vouchers;  // The hosts on whose word it rests. None if `start` proves it.
+// Where one node's handovers lead.
+struct Shown {
+  Url node;
+  std::string failure;  // If it is not empty, the rest means nothing.
+  Checkpoint current;
+  std::optional<Checkpoint> outgoing;  // The earliest before it that clients may still need.
+  std::vector<Digest> succession;      // The ids of all its committees, from the start to the current one.
+  std::vector<Sender> senders;         // Of its files.
 };
 
-// Follows the handovers from `start` at every one of `nodes`, and throws Error unless all lead to one committee.
-// If `start` is too old, leaked keys could have signed any succession, so the nodes' word is all there is. Then one of
-// them must be on this machine, or several must be hosts that nobody on the path can pose as. A host counts if it
-// sent all of a node's files itself, and hosts in one domain or at one address count once. `egress` is the transport's.
-// Those hosts' word also fails if a mirror of `start` has handovers that contradict it.
-// While a verdict of an earlier committee is valid, the checkpoint names that one, so clients can keep it.
-Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& transport, const Egress& egress,
-                WallTime now);
+void ask_for_checkpoint(Errands& errands, const Url& node, const Checkpoint& start, WallTime now, SteadyTime deadline,
+                        std::function<void(Shown)> then);
+
+// Throws Error unless all show one committee. While a verdict of an earlier one is valid, the checkpoint names that, so
+// clients can keep it.
+Checkpoint agreed_by(std::span<const Shown> all);
+
+// Renews a checkpoint that is too old from the client's pins, and then calls `then` with whose word it took.
+// Throws a Failure, now or out of the errands, if that cannot be done. `client` must outlive those.
+void renew_by_pins(Errands& errands, Client& client, WallTime now, std::function<void(const std::string&)> then);
 
 }  // namespace driftway::client

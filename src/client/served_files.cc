@@ -1,7 +1,6 @@
 #include "client/served_files.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
 
 #include "client/table_delta.h"
 #include "roster/committee.h"
@@ -48,19 +47,26 @@ std::vector<AnyHandover> read_page(Reader reader) {
 }  // namespace
 
 std::string held_path(std::string latest_path) {
-  boost::replace_first(latest_path, "/latest/", "/held/");
-  return latest_path;
+  constexpr std::string_view kLatest = "/latest/";
+  const std::size_t place = latest_path.find(kLatest);
+  return place == latest_path.npos ? latest_path : latest_path.replace(place, kLatest.size(), "/held/");
 }
 
 std::size_t largest_bytes_of(std::string_view path) {
   if (path.starts_with("/v1/handovers")) return kHandoversAPage * kLargestHandoverBytes;
   if (path.ends_with("/handover")) return kLargestHandoverBytes;
-  if (path.ends_with("/statement")) return kLargestStatementBytes;
-  if (path.ends_with("/state") || path == "/v1/genesis") return kLargestStateBytes;
+  if (path.ends_with("/statement") || path == "/v1/restarts/index") return kLargestStatementBytes;
+  if (path.ends_with("/state") || path == "/v1/genesis" || path.starts_with("/v1/restarts/")) return kLargestStateBytes;
   return path.ends_with("/verdict") ? kLargestVerdictBytes : kLargestDeltaBytes;
 }
 
 Bundle bundle_at(const Source& source, const std::string& path) { return decoded_at(source, path, decode<Bundle>); }
+
+Gaps gaps_at(const Source& source, const std::string& path) { return decoded_at(source, path, decode<Gaps>); }
+
+RestartProof restart_at(const Source& source, const std::string& path) {
+  return decoded_at(source, path, decode<RestartProof>);
+}
 
 Statement statement_at(const Source& source, const std::string& path) {
   return decoded_at(source, path, decode<Statement>);

@@ -5,6 +5,8 @@
 
 #include "client/bundle.h"
 #include "client/refresh_file.h"
+#include "log/gaps.h"
+#include "log/restart_proof.h"
 
 namespace driftway::client {
 
@@ -23,5 +25,7 @@ Statement statement_at(const Source& source, const std::string& path);
 RefreshFile refresh_file_at(const Source& source, const std::string& path);
 Bundle bundle_at(const Source& source, const std::string& path);
 std::vector<Handover> handovers_at(const Source& source, const std::string& path);
+Gaps gaps_at(const Source& source, const std::string& path);
+RestartProof restart_at(const Source& source, const std::string& path);
 
 }  // namespace driftway::client

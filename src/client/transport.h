@@ -6,8 +6,8 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "base/clock.h"
 #include "base/error.h"
+#include "http/client/bounds.h"
 #include "http/client/client.h"
 
 namespace driftway::client {
@@ -39,9 +39,15 @@ struct Reply {
   Sender sender;
   std::size_t bytes_received = 0;  // On the line, even if the download then failed.
 
-  Bytes required() && {
-    if (!file) throw Error("{}", failure);
-    return std::move(*file);
+  // For a status other than 200. `states_cause`: its body was a node's.
+  static Reply refusal(std::size_t id, long status, std::string failure, bool states_cause,
+                       std::int64_t retry_after_s) {
+    const bool is_unavailable = status == std::to_underlying(HttpStatus::kUnavailable);
+    return {.id = id,
+            .failure = std::move(failure),
+            .retry_after = busy_for(status, retry_after_s),
+            .cause_is_lost = is_unavailable && !states_cause,
+            .may_lack_file = !is_unavailable};
   }
 };
 
@@ -54,7 +60,8 @@ class Transport {
   virtual void cancel(std::size_t id) = 0;
   virtual std::size_t bytes_received(std::size_t id) const = 0;
   virtual std::size_t bytes_left(std::size_t /*id*/) const { return SIZE_MAX; }  // As the source says, if it does.
-  virtual std::optional<Reply> wait(SteadyTime until) = 0;  // The next reply, or none once it is that late.
+  // The next reply, or none once it is that late. Of the core, only Errands::finish calls this.
+  virtual std::optional<Reply> wait(SteadyTime until) = 0;
   virtual SteadyTime now() const = 0;
   virtual Milliseconds usual_wait() const = 0;  // Most small downloads from a sound source take less.
   virtual Milliseconds patience() const { return kDefaultSourcePatience; }  // For how long a source may stall.
@@ -73,56 +80,9 @@ class Transport {
     return more;
   }
 
-  // One download, while no other runs.
-  Reply get(const std::string& source, const std::string& path) {
-    start(0, source, path);
-    return wait(SteadyTime::max()).value();
-  }
-
  private:
   std::optional<SteadyTime> deadline_;
   Milliseconds given_back_{};
-};
-
-// Over a function that returns a file or throws Error, and so makes one download at a time.
-class BlockingTransport : public Transport {
- public:
-  using Get = std::function<Bytes(const std::string& source, const std::string& path)>;
-  explicit BlockingTransport(Get get, Milliseconds patience = kDefaultSourcePatience)
-      : get_(std::move(get)), patience_(patience) {}
-
-  void start(std::size_t id, const std::string& source, const std::string& path) override {
-    const SteadyTime began = now();
-    try {
-      reply_ = {.id = id, .file = get_(source, path)};
-      reply_->bytes_received = reply_->file->size();
-    } catch (const Error& cause) {
-      const bool may_be_refusal = !counts_as_silence(now() - began);
-      reply_ = {.id = id, .failure = cause.what(), .cause_is_lost = may_be_refusal, .may_lack_file = may_be_refusal};
-    }
-  }
-  void cancel(std::size_t /*id*/) override { reply_.reset(); }
-  std::size_t bytes_received(std::size_t /*id*/) const override { return 0; }
-  std::optional<Reply> wait(SteadyTime /*until*/) override { return std::exchange(reply_, {}); }
-  SteadyTime now() const override { return SystemClock().now().steady; }
-  Milliseconds usual_wait() const override { return patience_; }
-  Milliseconds patience() const override { return patience_; }
-
- private:
-  // A silent source would be so for each other file too, and use up the others' time. But a refusal over a slow circuit
-  // looks the same. So the first slow failures pass for refusals, and so does any that is well under the slowest.
-  bool counts_as_silence(Milliseconds taken) {
-    if (taken < patience_ / 4) return false;
-    slowest_failure_ = std::max(slowest_failure_, taken);
-    in_slow_failures_ += taken;
-    return in_slow_failures_ > 3 * patience_ / 2 && taken >= 3 * slowest_failure_ / 4;
-  }
-
-  Get get_;
-  Milliseconds patience_;
-  std::optional<Reply> reply_;
-  Milliseconds slowest_failure_{};
-  Milliseconds in_slow_failures_{};
 };
 
 }  // namespace driftway::client

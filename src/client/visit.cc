@@ -2,13 +2,18 @@
 
 namespace driftway::client {
 
-Client::Visit::Visit(const Memory& memory, const Source& source, WallTime now, const Proven& proven)
-    : checkpoint_(memory.checkpoint),
-      held_(memory.held ? &memory.held->statement : nullptr),
-      table_(memory.held ? memory.held->table : ByteView{}),
+Client::Visit::Visit(const Client& client, const Source& source, WallTime now, const Proven& proven)
+    : checkpoint_(client.checkpoint()),
+      held_(client.statement()),
+      table_(client.memory_.held ? client.memory_.held->table : ByteView{}),
       source_(source),
       now_(now),
-      proven_(proven) {}
+      grace_(client.grace_),
+      proven_(proven) {
+  const std::vector<Digest>& past = client.past_.committees;
+  if (held_ != nullptr && held_->epoch == checkpoint_.term_start && !past.empty())
+    checkpoint_.trail.former = past.front();
+}
 
 std::optional<Client::Held> Client::Visit::take_latest(Approach approach) {
   const auto if_served = [](auto download_file) -> std::optional<decltype(download_file())> {
@@ -24,7 +29,7 @@ std::optional<Client::Held> Client::Visit::take_latest(Approach approach) {
     if (!offered) return take_bundle();
     if (is_held(*offered)) return std::nullopt;
     check_is_news(*offered);
-    if (now_ > offered->valid_until) check_is_valid(*offered, now_);
+    if (now_ - grace_ > offered->valid_until) client::check_is_valid(*offered, now_, grace_);
     step = &step_to(*offered);
   }
   std::optional<RefreshFile> file = if_served([&] { return download(*step); });
@@ -123,12 +128,14 @@ void Client::Visit::check(std::uint8_t format, const AggregateSeal& seal,
   std::ranges::copy(follow_latest(), std::back_inserter(passed_));
   const auto epochs_trusted = kLongestTrust / checkpoint_.epoch_length;
   const bool page_outlasts_trust = epochs_trusted / checkpoint_.term_epochs < kHandoversAPage;
-  const Source pages = [&](const std::string& path) { return source_(page_outlasts_trust ? "/v1/handovers" : path); };
+  const Source pages = [&](const std::string& path) {
+    return source_(page_outlasts_trust && path.starts_with("/v1/handovers") ? "/v1/handovers" : path);
+  };
   std::ranges::copy(follow_to(checkpoint_, seal.statement.epoch, pages), std::back_inserter(passed_));
   checkpoint_.renew(seal, now_);
   require(seal.statement.complete, "the epoch is incomplete, and has no verdict");
   if (is_in_future(seal.statement, now_)) proven_(seal.statement);
-  check_is_valid(seal.statement, now_);
+  client::check_is_valid(seal.statement, now_, grace_);
 }
 
 }  // namespace driftway::client

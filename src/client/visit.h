@@ -8,7 +8,7 @@ namespace driftway::client {
 // It works on a copy of the checkpoint: a liar must not lead the client past the committee of the true latest verdict.
 class Client::Visit {
  public:
-  Visit(const Memory& memory, const Source& source, WallTime now, const Proven& proven);
+  Visit(const Client& client, const Source& source, WallTime now, const Proven& proven);
 
   // Empty if the source's latest is the verdict held. Throws as Client::refresh does.
   std::optional<Held> take_latest(Approach approach);
@@ -35,6 +35,7 @@ class Client::Visit {
   ByteView table_;
   const Source& source_;
   WallTime now_;
+  Milliseconds grace_;
   const Proven& proven_;
 };
 

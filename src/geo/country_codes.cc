@@ -1,6 +1,5 @@
 #include "geo/country_codes.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
 #include <ranges>
 
 #include "base/error.h"
@@ -10,7 +9,8 @@
 namespace driftway {
 
 Country parse_country(std::string_view text) {
-  const std::string code = boost::to_upper_copy(std::string(text), std::locale::classic());
+  std::string code(text);  // Not through a locale, whose tables a client in WebAssembly would have to carry.
+  for (char& letter : code) letter = letter >= 'a' && letter <= 'z' ? static_cast<char>(letter - 'a' + 'A') : letter;
   if (code.size() == 2 && is_country({code[0], code[1]})) return {code[0], code[1]};
   throw Invalid("country is {}, which is not a two-letter ISO 3166 code{}", quoted_text(text),
                 code == "UK" ? "; the United Kingdom is GB" : "");

@@ -6,6 +6,7 @@ namespace driftway {
 
 RuleBook RuleBook::released() {
   RuleBook book{retired};
+  book.versions.resize(kOldestRules.value - 1);
   book.versions.push_back(
       {.draw_schedule = draw_partners,
        .judge = assess,

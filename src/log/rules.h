@@ -46,8 +46,9 @@ struct RuleBook {
     return version <= newest() && versions.at(version.value - 1).judge ? &versions[version.value - 1] : nullptr;
   }
 
-  // What `released` begins with. Only a program's main may set it.
-  static inline std::vector<Rules> retired = std::vector<Rules>(kOldestRules.value - 1);
+  // What `released` begins with. Only a program's main may set it. An initializer here would link rules into
+  // every client.
+  static inline std::vector<Rules> retired;
 };
 
 }  // namespace driftway

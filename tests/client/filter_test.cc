@@ -1,7 +1,9 @@
 #include "client/filter.h"
 
 #include <gmock/gmock.h>
+
 #include <unistd.h>
+#include "client/system/groups_file.h"
 
 #include <set>
 
@@ -249,7 +251,7 @@ TEST(Groups, AreBuiltInOrTheUsersOwn) {
   const auto read = [&](std::string_view rows) {
     write_file_atomically(file, fmt::format("group,countries\n{}", rows));
     groups = {};
-    groups.read(file);
+    read_groups(file, groups);
   };
   read("Nordic,\"IS NO\u00a0SE, FI\"\n@avoid,@nordic @five-eyes\n");
   EXPECT_EQ(groups.countries_in("@nordic,CH"), parse_countries("IS,NO,SE,FI,CH"));
@@ -258,8 +260,12 @@ TEST(Groups, AreBuiltInOrTheUsersOwn) {
     EXPECT_THAT([&] { read(rows); }, ::testing::ThrowsMessage<Error>(HasSubstr(", line "))) << rows;
   }
   write_file_atomically(file, "group,countries,note\nus,US PR,Mine\nb,DE,no\nc,DE, NL;US FR\n");
-  EXPECT_THAT([&] { Groups().read(file); },
-              ::testing::ThrowsMessage<Error>(::testing::ContainsRegex("line 4: .*FR. is outside")));
+  EXPECT_THAT(
+      [&] {
+        Groups none;
+        read_groups(file, none);
+      },
+      ::testing::ThrowsMessage<Error>(::testing::ContainsRegex("line 4: .*FR. is outside")));
   std::filesystem::remove(file);
 }
 

@@ -1,4 +1,4 @@
-#include "client/follower.h"
+#include "client/system/follower.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

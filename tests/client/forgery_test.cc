@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/past_verdict.h"
-#include "client/renewal.h"
+#include "client/system/vouching.h"
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {

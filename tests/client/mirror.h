@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "client/system/blocking_transport.h"
 #include "client/table_ledger.h"
 #include "log/replay.h"
 #include "tests/log/chain.h"

@@ -76,7 +76,7 @@ TEST_F(RefreshFileTest, ANewClientTakesOldHandoversOnlyIfItsCheckpointIsOld) {
 }
 
 TEST_F(RefreshFileTest, LeavesOutSignaturesThatItsClientsHaveChecked) {
-  EXPECT_TRUE(at(4).refresh_files.at("1").handovers.at(0).seal.commitments.empty());
+  EXPECT_TRUE(at(4).refresh_files.at("1").handovers.at(0).seal.signatures.commitments.empty());
   EXPECT_TRUE(at(5).refresh_files.at("1").handovers.empty());
 }
 

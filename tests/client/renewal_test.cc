@@ -1,4 +1,4 @@
-#include "client/renewal.h"
+#include "client/system/vouching.h"
 
 #include <gmock/gmock.h>
 

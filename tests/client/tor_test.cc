@@ -1,4 +1,4 @@
-#include "client/tor.h"
+#include "client/system/tor.h"
 
 #include <gmock/gmock.h>
 

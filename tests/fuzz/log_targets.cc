@@ -3,6 +3,7 @@
 #include "client/filter.h"
 #include "client/refresh.h"
 #include "client/span_delta.h"
+#include "client/system/blocking_transport.h"
 #include "client/table_ledger.h"
 #include "frozen/rule_book/rule_book.h"
 #include "log/receipt.h"

@@ -9,6 +9,7 @@ ROOT = Path(__file__).resolve().parents[2]
 SOURCE = ROOT / "src"
 # The protocol's inputs and outputs, which its subfolders share with their parent.
 BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
+C_HEADERS = {"capi/driftway_core.h", "driftway_core.h"}
 
 # All that can open a connection. A request needs an Egress, and a command asks that before it dials a peer's port.
 DIALLERS = {
@@ -32,13 +33,13 @@ def in_order(folder: Path) -> Iterator[Path]:
 
 class LayoutTest(unittest.TestCase):
     def test_no_folder_includes_a_later_one(self) -> None:
-        order = list(in_order(ROOT))
+        order = [*in_order(ROOT), SOURCE / "capi/static"]
         files = [file for top in (SOURCE, ROOT / "frozen") for file in (*top.rglob("*.h"), *top.rglob("*.cc"))]
         self.assertGreater(len(files), 100)
         upward = [
             f"{file.relative_to(ROOT)} includes {header}"
             for file in files
-            for header in re.findall(r'^#include "(.*)"', file.read_text(), re.M)
+            for header in set(re.findall(r'^#include "(.*)"', file.read_text(), re.M)) - C_HEADERS
             if order.index(((ROOT if header.startswith("frozen/") else SOURCE) / header).parent)
             > order.index(file.parent)
             and not (header in BOUNDARY and file.is_relative_to(SOURCE / "protocol"))
@@ -50,6 +51,12 @@ class LayoutTest(unittest.TestCase):
         for header, known in DIALLERS.items():
             found = {str(file.with_suffix("")) for file, text in texts.items() if f"#include {header}" in text}
             self.assertLessEqual(found, known, header)
+
+    def test_the_clients_core_has_no_files_threads_or_clock(self) -> None:
+        core = [file for folder in ("client", "capi/core") for file in (SOURCE / folder).iterdir() if file.is_file()]
+        self.assertGreater(len(core), 30)
+        system = r'#include ("(files|net|client/system)/|"base/clock|<(filesystem|thread|mutex|unistd))|system_entropy'
+        self.assertEqual([file.name for file in core if re.search(system, file.read_text())], [])
 
     def test_src_includes_only_rule_4_and_the_readers_of_old_formats_from_frozen(self) -> None:
         text = "".join(file.read_text() for file in [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cc")])

@@ -6,8 +6,8 @@
 #include "cli/auditors/commands.h"
 #include "cli/common/client_options.h"
 #include "cli/common/local_node.h"
-#include "client/client_files.h"
 #include "client/mirrors.h"
+#include "client/system/client_files.h"
 #include "http/client/url_text.h"
 
 namespace driftway {

@@ -3,7 +3,7 @@
 #include "cli/auditors/commands.h"
 #include "cli/auditors/history.h"
 #include "cli/common/command.h"
-#include "client/groups.h"
+#include "client/system/groups_file.h"
 #include "http/client/url_text.h"
 
 namespace driftway {
@@ -11,7 +11,7 @@ namespace {
 
 HistoryOptions with_groups_spelled_out(HistoryOptions options) {
   client::Groups groups;
-  if (!options.groups.empty()) groups.read(options.groups);
+  if (!options.groups.empty()) client::read_groups(options.groups, groups);
   std::string& list = options.query["country"];
   if (list.empty()) return options;
   std::set<std::string> codes;

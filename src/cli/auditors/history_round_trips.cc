@@ -1,7 +1,7 @@
 #include "base/quoted_text.h"
 #include "cli/auditors/checked_export.h"
 #include "cli/auditors/history.h"
-#include "client/client_files.h"
+#include "client/system/client_files.h"
 #include "config/node_files.h"
 #include "explain/relay_lookup.h"
 #include "files/csv_writer.h"

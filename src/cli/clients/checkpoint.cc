@@ -1,8 +1,8 @@
 #include "cli/clients/commands.h"
 #include "cli/common/client_options.h"
 #include "cli/common/command.h"
-#include "client/client_files.h"
-#include "client/renewal.h"
+#include "client/system/client_files.h"
+#include "client/system/vouching.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
 

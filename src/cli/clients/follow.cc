@@ -6,7 +6,7 @@
 
 #include "cli/clients/owned_tor.h"
 #include "cli/common/telling.h"
-#include "client/follower.h"
+#include "client/system/follower.h"
 #include "files/system_call.h"
 #include "node/logging.h"
 

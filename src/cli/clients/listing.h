@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "client/selection.h"
-#include "client/session.h"
+#include "client/system/selection.h"
+#include "client/system/session.h"
 
 namespace driftway {
 

@@ -4,8 +4,8 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/common/telling.h"
-#include "client/http_transport.h"
-#include "client/session.h"
+#include "client/system/http_transport.h"
+#include "client/system/session.h"
 
 namespace driftway {
 

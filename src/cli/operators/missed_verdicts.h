@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/operators/watch_folder.h"
-#include "client/session.h"
+#include "client/system/session.h"
 
 namespace driftway {
 

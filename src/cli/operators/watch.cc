@@ -6,7 +6,7 @@
 #include "cli/operators/couriers.h"
 #include "cli/operators/missed_verdicts.h"
 #include "cli/operators/watch_metrics.h"
-#include "client/follower.h"
+#include "client/system/follower.h"
 #include "node/logging.h"
 #include "watch/rounds.h"
 

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cli/operators/commands.h"
-#include "client/client_files.h"
+#include "client/system/client_files.h"
 #include "files/system_call.h"
 
 namespace driftway {

@@ -11,9 +11,7 @@ namespace {
 
 constexpr std::size_t kLargestHeadersBytes = 64 << 10;  // With trailers, and over all redirects.
 constexpr std::size_t kLongestCauseBytes = 200;
-constexpr Seconds kLongestBetweenLooks{2};
 constexpr long kMostRedirects = 3;
-constexpr curl_off_t kLongestRetryAfterS = 86'400;
 
 }  // namespace
 
@@ -62,9 +60,7 @@ CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_
   header_bytes_ = 0;
   zipped_hop_.reset();
   refusal_ = nullptr;
-  bytes_moved_ = 0;
-  deadline_ = deadline;
-  began_at_ = moved_at_ = looked_at_ = Clock::now();
+  pace_ = {Clock::now(), deadline, patience_};
   CURL* curl = curl_.get();
   curl_easy_setopt(curl, CURLOPT_URL, url_.with_secret().c_str());
   way_ = egress_.way_to(url_);
@@ -129,21 +125,9 @@ void HttpTransfer::take_body(std::string_view bytes) {
   body_ += bytes;
 }
 
-// libcurl calls this at least once a second. Any longer was this process's own pause, for which no server is to blame.
+// libcurl calls this at least once a second.
 int HttpTransfer::is_overdue(void* self, curl_off_t /*expected*/, curl_off_t received, curl_off_t, curl_off_t sent) {
-  const curl_off_t moved = received + sent;
-  HttpTransfer& transfer = *static_cast<HttpTransfer*>(self);
-  const Clock::time_point now = Clock::now();
-  if (const auto pause = now - std::exchange(transfer.looked_at_, now); pause > kLongestBetweenLooks) {
-    for (Clock::time_point* time : {&transfer.began_at_, &transfer.moved_at_, &transfer.deadline_}) *time += pause;
-  }
-  if (std::exchange(transfer.bytes_moved_, moved) != moved) transfer.moved_at_ = now;
-  const Clock::time_point slow_line = transfer.began_at_ + Milliseconds{1000 * moved / kSlowestBytesASecond};
-  // Buffers and proxies take a body at once, and hide how far it has got.
-  const Clock::time_point sent_by = transfer.began_at_ + Milliseconds{1000 * sent / kSlowestBytesASecond};
-  return now > std::min(std::clamp(transfer.moved_at_, sent_by, slow_line) + transfer.patience_, transfer.deadline_)
-             ? 1
-             : 0;
+  return static_cast<HttpTransfer*>(self)->pace_.is_overdue(Clock::now(), received, sent) ? 1 : 0;
 }
 
 long HttpTransfer::answered() const {
@@ -193,13 +177,12 @@ std::string HttpTransfer::cause() const {
   return fmt::format("{} answered {}{}", url_, answered(), said.empty() ? "" : fmt::format(": {:?}", said));
 }
 
-std::optional<Seconds> HttpTransfer::retry_after() const {
+std::optional<Seconds> HttpTransfer::retry_after() const { return busy_for(answered(), stated_retry_after_s()); }
+
+std::int64_t HttpTransfer::stated_retry_after_s() const {
   curl_off_t wait_s = 0;
   curl_easy_getinfo(curl_.get(), CURLINFO_RETRY_AFTER, &wait_s);
-  const bool is_busy = answered() == std::to_underlying(HttpStatus::kTooManyRequests) ||
-                       (answered() == std::to_underlying(HttpStatus::kUnavailable) && wait_s > 0);
-  if (!is_busy) return std::nullopt;
-  return wait_s > 0 ? Seconds{std::min(wait_s, kLongestRetryAfterS)} : kBusyRetryAfter;
+  return wait_s;
 }
 
 std::string HttpTransfer::text_about(CURLINFO what) const {

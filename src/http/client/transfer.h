@@ -9,7 +9,7 @@
 #include <optional>
 #include <string>
 
-#include "base/numbers.h"
+#include "http/client/bounds.h"
 #include "http/client/egress.h"
 
 namespace driftway {
@@ -18,11 +18,10 @@ namespace driftway {
 class HttpTransfer {
  public:
   using Clock = std::chrono::steady_clock;
-  static constexpr std::chrono::minutes kLongestDownload{15};
+  static constexpr std::chrono::minutes kLongestDownload = kLongestDownloadTime;
   static constexpr std::size_t kLargestDownloadBytes = 128 << 20;  // A state of the largest roster has 85 MB.
 
-  // `patience` bounds a stall. So that a server which drips cannot hold the caller, a download also fails once it is
-  // that much behind a very slow line. No name that goes to a proxy, and no .onion name, goes to a resolver.
+  // `patience` is as in DownloadPace. No name that goes to a proxy, and no .onion name, goes to a resolver.
   HttpTransfer(Egress egress, Milliseconds patience);
   HttpTransfer(const HttpTransfer&) = delete;
   HttpTransfer& operator=(const HttpTransfer&) = delete;
@@ -43,6 +42,7 @@ class HttpTransfer {
   std::string stated_cause() const;            // In a node's error body. Empty if the body is another's.
   std::string cause() const;                   // Of a status other than 200.
   std::optional<Seconds> retry_after() const;  // If the server is busy, and says for how long.
+  std::int64_t stated_retry_after_s() const;   // Or 0.
   std::optional<WallTime> date() const;
   std::string answering_host() const;     // After any redirects.
   std::string answering_address() const;  // Empty if a proxy hides it.
@@ -74,11 +74,7 @@ class HttpTransfer {
   std::size_t header_bytes_ = 0;
   std::optional<long> zipped_hop_;  // The last response that named gzip, by the number of redirects before it.
   std::exception_ptr refusal_;      // Why a callback ended the transfer.
-  Clock::time_point deadline_;
-  Clock::time_point began_at_;
-  Clock::time_point moved_at_;
-  Clock::time_point looked_at_;
-  curl_off_t bytes_moved_ = 0;
+  DownloadPace pace_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
 };
 

@@ -1,10 +1,11 @@
-#include "client/selection.h"
+#include "client/system/selection.h"
 
 #include <mutex>
 #include <ranges>
 
 #include "base/quoted_text.h"
 #include "client/failure.h"
+#include "client/system/groups_file.h"
 #include "files/tor_key.h"
 #include "files/whole_file.h"
 
@@ -51,7 +52,7 @@ class LastConsensus {
 Selection::Selection(const Settings& settings, Spelling its_spelling, bool has_own_consensus) : spelling(its_spelling) {
   Groups groups;
   for (const auto& [name, text] : settings) {
-    if (name == "groups") failing_as(Cause::kBadFile, [&] { groups.read(text); });
+    if (name == "groups") failing_as(Cause::kBadFile, [&] { read_groups(text, groups); });
     if (name == "consensus") consensus = text;
   }
   for (const auto& [name, text] : settings) {

@@ -1,4 +1,4 @@
-#include "client/client_files.h"
+#include "client/system/client_files.h"
 
 #include <pwd.h>
 #include <unistd.h>
@@ -30,10 +30,13 @@ fs::path home_folder() {
 }
 
 // Named for the committee that it descends from, so that a forged checkpoint leaves nothing that a true one would use.
-fs::path default_state(const Checkpoint& trusted) {
+// Pins can lead from that committee to any other, so those that renew it are in the name too.
+fs::path default_state(const Checkpoint& trusted, const Pins& pins) {
   const fs::path folder = state_folder();
   if (folder.empty()) return {};
-  return folder / (to_hex(trusted.committee_id()).substr(0, kNameDigits) + ".state");
+  const Digest id = trusted.committee_id();
+  const Digest name = pins.renew_from.empty() ? id : hash_of("pinned state", id, pins.renew_from, pins.renew_keys);
+  return folder / (to_hex(name).substr(0, kNameDigits) + ".state");
 }
 
 std::vector<fs::path> default_states_beside(const fs::path& state) {
@@ -105,9 +108,11 @@ Client ClientFiles::open(WallTime now) {
   }
   Client client = read_client_file(checkpoint_);
   start_ = client.checkpoint();
+  pins_ = client.pins();
   if (is_default_) {
-    state_ = default_state(*start_);
-    client = Client(*start_);  // A verdict or a past in that file is only its word, and must not outlive it.
+    state_ = default_state(*start_, client.pins());
+    client =
+        Client(*start_, client.pins());  // A verdict or a past in that file is only its word, and must not outlive it.
   } else if (!is_disposable_ && !named_state_.empty()) {
     state_ = state_for(start_->network, named_state_);
     if (state_ != named_state_) {
@@ -121,7 +126,9 @@ Client ClientFiles::open(WallTime now) {
 }
 
 bool ClientFiles::has_other_checkpoint() const {
-  return start_ && encode(read_client_file(checkpoint_).checkpoint()) != encode(*start_);
+  if (!start_) return false;
+  const Client present = read_client_file(checkpoint_);
+  return encode(present.checkpoint()) != encode(*start_) || present.pins() != pins_;
 }
 
 // The states of other checkpoints count too. One that has passed through this checkpoint's committee, or has come to
@@ -139,6 +146,7 @@ void ClientFiles::resume(Client& client, WallTime now) {
   for (const fs::path& path : default_states_beside(state_)) {
     try {
       Client other = read_client_file(path);
+      other.allow_expired(client.grace());
       if (other.descends_from(start_.value()) || other.descends_from(client.checkpoint())) {
         client.resume(std::move(other), now);
       } else if (other.checkpoint().network == client.checkpoint().network && other.is_valid(now) &&

@@ -12,8 +12,6 @@ Client read_client_file(const std::filesystem::path& path);  // A checkpoint, a 
 
 std::filesystem::path state_folder();  // The user's, for this program. Empty if the user has no home.
 
-using Notice = std::function<void(const std::string&)>;  // Takes what a user should know, though it is no failure.
-
 class ClientFiles {
  public:
   // Either path may be empty. With no `state`, one in the user's state folder is kept if `keeps_default`.
@@ -55,6 +53,7 @@ class ClientFiles {
   bool is_disposable_;
   Notice notice_;
   std::optional<Checkpoint> start_;
+  Pins pins_;
   std::string doubt_;  // Why an earlier run may have shown a later verdict.
 };
 

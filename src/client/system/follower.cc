@@ -1,4 +1,4 @@
-#include "client/follower.h"
+#include "client/system/follower.h"
 
 #include <fmt/ranges.h>
 
@@ -53,7 +53,7 @@ std::shared_ptr<const Snapshot> Follower::snapshot() const {
   const std::scoped_lock lock(mutex_);
   if (!snapshot_) throw failure_.value_or(Failure(Cause::kNoVerdict, "the first refresh has not ended"));
   try {
-    check_is_valid(snapshot_->statement, clock_.now().wall);
+    check_is_valid(snapshot_->statement, clock_.now().wall, snapshot_->grace);
   } catch (const Failure& lapse) {
     if (!failure_) throw;
     if (failure_->cause == lapse.cause) throw Failure(*failure_);
@@ -74,8 +74,10 @@ std::uint64_t Follower::changes() const {
 }
 
 std::uint64_t Follower::changes_when_locked() const {
-  const bool has_lapsed = snapshot_ && !is_valid(snapshot_->statement, clock_.now().wall);
-  return 2 * refreshes_ + (has_lapsed ? 1 : 0);
+  const auto has_lapsed = [&, now = clock_.now().wall](bool with_grace) {
+    return snapshot_ && !is_valid(snapshot_->statement, now, with_grace ? snapshot_->grace : Milliseconds{}) ? 1 : 0;
+  };
+  return 3 * refreshes_ + has_lapsed(false) + has_lapsed(true);
 }
 
 std::uint64_t Follower::wait(std::uint64_t seen, Milliseconds patience) const {

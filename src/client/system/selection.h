@@ -3,11 +3,9 @@
 
 #include <memory>
 
-#include "client/tor.h"
+#include "client/system/tor.h"
 
 namespace driftway::client {
-
-using Settings = std::vector<std::pair<std::string, std::string>>;  // As driftway_choose takes them.
 
 struct Selection {
   // Reads the file of groups. Throws a Failure that names the setting.

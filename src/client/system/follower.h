@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "client/session.h"
+#include "client/system/session.h"
 
 namespace driftway::client {
 
@@ -22,7 +22,8 @@ class Follower {
   // Throws the Failure of the last refresh, if it failed or found no current verdict.
   void check_last_refresh() const;
 
-  // A number that changes when a refresh ends, and when the verdict expires. It is 0 until the first of those.
+  // A number that changes when a refresh ends, when the verdict expires, and when its grace ends. It is 0 until the
+  // first of those.
   std::uint64_t changes() const;
   // Returns that number once it is other than `seen`, or after `patience`. Throws Cancelled once stopped.
   std::uint64_t wait(std::uint64_t seen, Milliseconds patience) const;

@@ -1,13 +1,9 @@
 // Between the C interface's values and the client's.
 #pragma once
 
-#include <stop_token>
-
-#include "capi/driftway_audit.h"
-#include "client/failure.h"
-#include "client/selection.h"
-#include "client/transport.h"
-#include "log/aggregate_seal.h"
+#include "capi/driftway_core.h"
+#include "client/client.h"
+#include "client/filter.h"
 
 namespace driftway::capi {
 
@@ -33,14 +29,11 @@ int code_of(Work work, std::string& error) {
 // If `take` throws Invalid, this throws a Failure that names the setting.
 void for_each_setting(std::span<const driftway_setting> settings,
                       const std::function<void(std::string_view name, std::string_view value)>& take);
-client::Selection selection_of(std::span<const driftway_setting> settings);
+client::Filter filter_of(std::span<const driftway_setting> settings);
 
-std::unique_ptr<client::Transport> transport_over(driftway_download download, void* user,
-                                                  Milliseconds patience = kDefaultSourcePatience,
-                                                  std::stop_token stop = {});
-
+WallTime time_of(std::int64_t seconds);  // Throws a Failure if it cannot be a time.
 std::int64_t seconds_of(WallTime time);
-driftway_summary summary_of(const Verdict& verdict, const Statement& statement);
-void show(const Verdict& verdict, std::size_t row, driftway_visit visit, void* user, const TorRouter* router = nullptr);
+Random random_of(const std::uint8_t* entropy, std::string_view label);
+driftway_summary summary_of(const client::Snapshot& snapshot);
 
 }  // namespace driftway::capi

@@ -7,9 +7,6 @@
 
 namespace driftway {
 
-inline constexpr Seconds kLongestSourcePatience{3600};  // That a user may ask for.
-inline constexpr Milliseconds kUsualDirectWait{800};    // Two round trips to another continent, and a turn at its line.
-
 // Nodes and mirrors over HTTP or HTTPS, on the caller's thread. `patience` is as in HttpTransfer.
 // Make one for each refresh, so that no connection or TLS session links a refresh to the one before.
 // Once `stop` is requested, or the program exits, its `wait` throws Cancelled.

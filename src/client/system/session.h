@@ -4,23 +4,17 @@
 #include <stop_token>
 
 #include "base/clock.h"
-#include "client/client_files.h"
-#include "client/hedging.h"
+#include "client/refresh.h"
+#include "client/system/client_files.h"
 
 namespace driftway::client {
-
-// A checked verdict. It never changes, so threads may share it.
-struct Snapshot {
-  Verdict verdict;
-  Statement statement;
-  WallTime successor_due;
-};
 
 struct SessionOptions {
   std::filesystem::path checkpoint;  // This and the next two are as in ClientFiles.
   std::filesystem::path state;
   bool keeps_default_state = true;
   std::vector<std::string> sources;  // None: the mirrors that the network names.
+  Milliseconds grace{};              // As in Client::allow_expired.
   bool diagnostics = false;
   bool must_save = true;  // If not, a state that cannot be used or saved is a notice. The caller must refuse rollbacks.
   bool refreshes_early = false;  // In the first fifth of an epoch. Mirrors could not serve all clients then.
@@ -53,9 +47,10 @@ class Session {
   WallTime now() const { return clock_->now().wall; }  // Read at each step, since a sleep may come between any two.
   std::unique_ptr<Transport> new_transport(const std::stop_token& stop) const;
   Verdict with_diagnostics(const std::stop_token& stop);
+  std::vector<std::string> sources_for(const Client& client);
   void reopen_files();
   void replace_expired_checkpoint(Transport& transport);
-  void ask(std::span<const std::string> sources, Transport& transport);  // With none, the client's own mirrors.
+  void ask(std::vector<std::string> sources, Transport& transport);
   void ask_mirrors_of_other_states(Transport& transport);
   void save(const std::stop_token& stop);
   std::shared_ptr<const Snapshot> snapshot_of(Verdict verdict);

@@ -1,13 +1,11 @@
-#include "client/session.h"
+#include "client/system/session.h"
 
 #include "client/diagnostics.h"
-#include "client/refresh.h"
 #include "files/utc_time.h"
 
 namespace driftway::client {
 namespace {
 
-constexpr std::size_t kMostProblemsTold = 6;
 constexpr std::chrono::minutes kMoreForSlowLine{15};  // Or a follower there would never get its first verdict.
 constexpr int kEarlyRefreshIsSoonerBy = 6;
 constexpr int kEarlyPausesAnEpoch = 30;  // It leaves one of these for sealing.
@@ -18,7 +16,9 @@ Session::Session(SessionOptions options, const Clock& clock)
     : options_(std::move(options)),
       clock_(&clock),
       files_(options_.checkpoint, options_.state, options_.keeps_default_state, options_.notice, !options_.must_save),
-      client_(failing_as(Cause::kBadFile, [&] { return files_.open(now()); })) {}
+      client_(failing_as(Cause::kBadFile, [&] { return files_.open(now()); })) {
+  client_.allow_expired(options_.grace);
+}
 
 std::shared_ptr<const Snapshot> Session::saved() {
   if (options_.diagnostics || !client_.is_valid(now())) return nullptr;
@@ -35,22 +35,14 @@ std::shared_ptr<const Snapshot> Session::refresh(const std::stop_token& stop) {
   const auto transport = new_transport(stop);
   reopen_files();
   if (client_.checkpoint().is_too_old(now())) replace_expired_checkpoint(*transport);
-  const WallTime began_at = now();
   ask(options_.sources, *transport);
-  // The sources' answers may be from before a sleep of this machine.
-  if (now() - began_at > client_.checkpoint().epoch_length / 2 && !client_.is_current(now())) {
-    ask(options_.sources, *transport);
-  }
   if (!client_.is_valid(now()) && options_.sources.empty()) ask_mirrors_of_other_states(*transport);
   if (!client_.is_valid(now())) needs_more_time_ = transport->now() >= transport->deadline();
   save(stop);
   Verdict verdict = client_.verdict(now());
   if (options_.diagnostics) verdict = with_diagnostics(stop);
   needs_more_time_ = false;
-  if (!client_.is_current(now())) {
-    options_.notice(fmt::format("no source gave the current verdict, which was due at {}. This one is older",
-                                utc_text(client_.successor_due())));
-  }
+  tell_age(client_, now(), options_.notice);
   return snapshot_of(std::move(verdict));
 }
 
@@ -65,7 +57,7 @@ Verdict Session::with_diagnostics(const std::stop_token& stop) {
   const auto transport = new_transport(stop);
   try {
     while (true) {
-      Verdict verdict = download_diagnostics(client_, options_.sources, *transport);
+      Verdict verdict = download_diagnostics(client_, sources_for(client_), *transport);
       save(stop);  // Another run may have shown a later verdict meanwhile.
       if (client_.verdict(now()).epoch == verdict.epoch) return verdict;
     }
@@ -106,7 +98,7 @@ void Session::reopen_files() {
     ClientFiles files = files_;
     Client reopened = files.open(now());
     const Checkpoint given = reopened.checkpoint();
-    if (given.is_too_old(now())) return;
+    if (given.is_too_old(now()) && !(needs_another && reopened.pins() != client_.pins())) return;
     if (client_.descends_from(given)) {
       reopened.resume(client_, now());
     } else if (!needs_another && given.network == client_.checkpoint().network &&
@@ -115,18 +107,20 @@ void Session::reopen_files() {
     }
     files_ = std::move(files);
     client_ = std::move(reopened);
+    client_.allow_expired(options_.grace);
   } catch (const std::runtime_error& cause) {
     if (needs_another) throw Failure(Cause::kBadFile, "{}", cause.what());
     options_.notice(fmt::format("it goes on from the checkpoint that it started with: {}", cause.what()));
   }
 }
 
+std::vector<std::string> Session::sources_for(const Client& client) {
+  return RefreshOptions{options_.sources}.sources_for(client, random_);
+}
+
 void Session::replace_expired_checkpoint(Transport& transport) {
   files_.replace_expired(client_, now(), [&](const Checkpoint& start, const Client& state) {
-    const std::vector<std::string> sources =
-        options_.sources.empty() ? draw_mirrors(state.checkpoint().mirrors, random_, state.former_mirrors())
-                                 : options_.sources;
-    return leads_to(start, state.checkpoint(), sources, transport);
+    return leads_to(start, state.checkpoint(), sources_for(state), transport);
   });
 }
 
@@ -136,15 +130,9 @@ void Session::ask_mirrors_of_other_states(Transport& transport) {
   ask(draw_mirrors(std::span(client_.former_mirrors()).subspan(known), random_), transport);
 }
 
-void Session::ask(std::span<const std::string> sources, Transport& transport) {
-  if (transport.now() >= transport.deadline()) return;
-  const std::vector<Problem> problems = sources.empty() ? client::refresh(client_, random_, transport, now())
-                                                        : client::refresh(client_, sources, transport, now());
-  const std::size_t told = std::min(problems.size(), std::max(options_.sources.size(), kMostProblemsTold));
-  for (const Problem& each : std::span(problems).first(told)) {
-    options_.notice(fmt::format("passed over {}: {}", each.source, each.cause));
-  }
-  if (told < problems.size()) options_.notice(fmt::format("passed over {} more", problems.size() - told));
+void Session::ask(std::vector<std::string> sources, Transport& transport) {
+  const RefreshOptions where{.sources = std::move(sources), .notice = options_.notice};
+  Refresh(client_, where, random_, transport, [this] { return now(); }).errands().finish();
 }
 
 void Session::save(const std::stop_token& stop) {
@@ -158,7 +146,7 @@ void Session::save(const std::stop_token& stop) {
 
 std::shared_ptr<const Snapshot> Session::snapshot_of(Verdict verdict) {
   has_shown_ = true;
-  return std::make_shared<const Snapshot>(std::move(verdict), *client_.statement(), client_.successor_due());
+  return client_.snapshot_of(std::move(verdict));
 }
 
 }  // namespace driftway::client

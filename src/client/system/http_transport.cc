@@ -1,4 +1,4 @@
-#include "client/http_transport.h"
+#include "client/system/http_transport.h"
 
 #include <pthread.h>
 
@@ -16,7 +16,6 @@
 namespace driftway {
 namespace {
 
-constexpr Milliseconds kUsualProxyWait{2000};
 constexpr Milliseconds kLongestPoll{1000};
 constexpr Seconds kLongestWaitAtExit{10};
 
@@ -75,12 +74,8 @@ class CurlUse {
 client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) {
   try {
     if (const auto status = transfer.status(result); status != std::to_underlying(HttpStatus::kOk)) {
-      return {
-          .id = id,
-          .failure = transfer.cause(),
-          .retry_after = transfer.retry_after(),
-          .cause_is_lost = status == std::to_underlying(HttpStatus::kUnavailable) && transfer.stated_cause().empty(),
-          .may_lack_file = status != std::to_underlying(HttpStatus::kUnavailable)};
+      return client::Reply::refusal(id, status, transfer.cause(), !transfer.stated_cause().empty(),
+                                    transfer.stated_retry_after_s());
     }
     return {.id = id,
             .file = Bytes(transfer.body().begin(), transfer.body().end()),

@@ -1,0 +1,1 @@
+driftway_library(client driftway_client_core driftway_files)
