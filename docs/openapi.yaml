@@ -46,6 +46,15 @@ paths:
       parameters:
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Whole"}}
       responses: *bytes
+  /v1/restarts/index:
+    get: {tags: [public], summary: The records of the log's restarts. Nothing in it is proven., responses: *bytes}
+  /v1/restarts/{first}:
+    get:
+      tags: [public]
+      summary: A restart, with all that it takes to check it.
+      parameters:
+        - {name: first, in: path, required: true, description: Its first epoch., schema: {$ref: "#/components/schemas/Whole"}}
+      responses: *bytes
   /v1/epochs/{epoch}:
     parameters: &epoch [{$ref: "#/components/parameters/Epoch"}]
     get:
@@ -245,7 +254,7 @@ paths:
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses: &fate
         "200":
-          description: Saved or refused.
+          description: Saved, refused or skipped.
           content: &fateBody {application/json: {schema: {$ref: "#/components/schemas/Fate"}}}
         "202": {description: Pending. Keep the report and ask again., content: *fateBody}
         default: *error
@@ -476,7 +485,7 @@ components:
               claimed_country: *pastText
               claimed_lat: &pastNumber {type: [number, "null"]}
               claimed_lon: *pastNumber
-              status: &pastStatus {enum: [verified, rejected, unverified, not-enrolled, incomplete, not-kept]}
+              status: &pastStatus {enum: [verified, rejected, unverified, not-enrolled, incomplete, not-kept, skipped]}
               reason: *pastText
               basis: *pastText
     EpochCounts:
@@ -662,10 +671,13 @@ components:
       additionalProperties: false
       properties:
         epoch: *whole
-        state: {enum: [open, closed, decided, complete, incomplete]}
+        state: {enum: [open, closed, decided, complete, incomplete, skipped]}
         final: {type: boolean}
+        skipped_by: &skippedBy
+          type: [integer, "null"]
+          description: The restart that left this epoch out of the log. If the epoch is final too, it is an orphan.
         late: {type: [boolean, "null"]}
-        closed_at_ms: {type: integer}
+        closed_at_ms: *maybeInteger
         sealed_at_ms: *maybeInteger
         cutoff_ms: *maybeInteger
         valid_until_ms: *maybeInteger
@@ -676,7 +688,7 @@ components:
         beacon: *maybeHash
         relays: *maybeInteger
         reports: *maybeInteger
-      minProperties: 14
+      minProperties: 15
     Relay:
       type: object
       additionalProperties: false
@@ -864,9 +876,10 @@ components:
     Fate:
       type: object
       additionalProperties: false
-      required: [state, epoch, relay, hash, receipt]
+      required: [state, epoch, relay, hash, receipt, skipped_by]
       properties:
-        state: {enum: [pending, saved, refused]}
+        state: {enum: [pending, saved, refused, skipped]}
+        skipped_by: *skippedBy
         epoch: *whole
         relay: *whole
         hash: *hash

@@ -72,9 +72,10 @@ const Routes& all_routes() {
   static const Routes routes = [] {
     Routes all;
     // They are tried in order, and nearly every request is a client's.
-    for (const auto add : {add_bundle_routes, add_status_routes, add_epoch_routes, add_verdict_routes, add_log_routes,
-                           add_partner_routes, add_report_routes, add_explain_routes, add_group_routes,
-                           add_round_trip_routes, add_history_routes, add_preview_routes, add_page_routes}) {
+    for (const auto add :
+         {add_bundle_routes, add_status_routes, add_epoch_routes, add_verdict_routes, add_log_routes,
+          add_restart_routes, add_partner_routes, add_report_routes, add_explain_routes, add_group_routes,
+          add_round_trip_routes, add_history_routes, add_preview_routes, add_page_routes}) {
       add(all);
     }
     return all;

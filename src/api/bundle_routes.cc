@@ -13,9 +13,11 @@ constexpr std::uint32_t kMostEpochsToBase = 24;
 
 // The one whose table an hourly client holds: it passes over incomplete epochs.
 std::optional<Epoch> complete_before(const Archive& archive, Epoch epoch) {
-  for (std::uint32_t back = 1; back <= std::min(epoch.value, kMostEpochsToBase); ++back) {
-    const std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, epoch - back);
-    if (seal && seal->statement.complete) return epoch - back;
+  const Gaps gaps = Gaps::of(archive);
+  for (std::uint32_t back = 0; back < kMostEpochsToBase && epoch != Epoch{0}; ++back) {
+    epoch = gaps.before(epoch);
+    const std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, epoch);
+    if (seal && seal->statement.complete) return epoch;
   }
   return std::nullopt;
 }

@@ -8,8 +8,9 @@ namespace {
 // Every field is always there, and null until it is known.
 Json blank_summary(Epoch epoch) {
   Json summary{{"epoch", epoch}};
-  for (const char* field : {"state", "final", "late", "closed_at_ms", "cutoff_ms", "sealed_at_ms", "valid_until_ms",
-                            "age_ms", "block", "verdict", "scheduled_by", "beacon", "relays", "reports"}) {
+  for (const char* field :
+       {"state", "final", "late", "closed_at_ms", "cutoff_ms", "sealed_at_ms", "valid_until_ms", "age_ms", "block",
+        "verdict", "scheduled_by", "beacon", "relays", "reports", "skipped_by"}) {
     summary[field] = nullptr;
   }
   return summary;
@@ -47,12 +48,16 @@ HttpResponse describe_epoch(const Call& call) {
   const Archive& archive = call.sources.archive;
   const Epoch epoch = call.epoch();
   const auto seal = archive.load<Seal>(Table::kSeal, epoch);
-  if (!seal && epoch != call.view.epoch) call.missing(epoch, "seal");
+  const std::optional<Epoch> restart = call.skipped_by(epoch);
+  if (!seal && !restart && epoch != call.view.epoch) call.missing(epoch, "seal");
 
   Json summary = blank_summary(epoch);
   summary["final"] = seal.has_value();
+  summary["skipped_by"] = or_null(restart);
   if (seal) {
     describe_sealed(call, seal->statement, summary);
+  } else if (restart) {
+    summary["state"] = "skipped";
   } else {
     describe_current(call, summary);
   }
@@ -62,8 +67,8 @@ HttpResponse describe_epoch(const Call& call) {
     summary["relays"] = decision->header.relays;
     summary["reports"] = decision->header.reports;
   }
-  if (epoch != Epoch{0}) {
-    if (const auto previous = archive.load<Seal>(Table::kSeal, epoch - 1)) {
+  if (epoch != Epoch{0} && (seal || !restart)) {
+    if (const auto previous = archive.load<Seal>(Table::kSeal, call.gaps().before(epoch))) {
       summary["scheduled_by"] = previous->statement.beacon;
     }
   }

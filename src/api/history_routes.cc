@@ -47,7 +47,8 @@ Sheet relay_sheet(const Call& call) {
   const std::vector<EpochNote> notes = call.sources.history->notes(asked);
   const auto close_of = [&](Epoch epoch) {
     const auto note = std::ranges::lower_bound(notes, epoch, {}, &EpochNote::epoch);
-    return note != notes.end() && note->epoch == epoch ? Json(utc_text(note->closed_at)) : Json();
+    const bool has_closed = note != notes.end() && note->epoch == epoch && !call.sources.history->is_skipped(epoch);
+    return has_closed ? Json(utc_text(note->closed_at)) : Json();
   };
   Sheet sheet{about(period, notes.size()),
               {"first_epoch", "last_epoch", "first_closed_at", "last_closed_at", "claimed_country", "claimed_lat",
@@ -71,7 +72,7 @@ Sheet epochs_sheet(const Call& call) {
   for (auto next = notes.begin(); const auto& [verified, by_other_places, unverified, rejected] :
                                   call.sources.history->tallies(countries, notes)) {
     const EpochNote& note = *next++;
-    if (!period.fits_date_of(note.epoch)) continue;
+    if (!period.fits_date_of(note.epoch) || call.sources.history->is_skipped(note.epoch)) continue;
     const auto count = [&](std::uint32_t relays) { return note.complete ? Json(relays) : Json(); };
     const auto is_asked = [&](const AlarmNote& alarm) { return is_among(countries, alarm.country); };
     sheet.rows.push_back({note.epoch, utc_text(note.closed_at), note.complete ? "complete" : "incomplete",
@@ -115,9 +116,8 @@ Sheet alarms_sheet(const Call& call) {
   Sheet sheet{.columns = {"epoch", "closed_at", "claimed_country", "signs", "relays"}};
   std::size_t examined = 0;
   for (const EpochNote& note : call.sources.history->notes(asked)) {
-    if (!note.alarms) continue;
-    ++examined;
-    if (!period.fits_date_of(note.epoch)) continue;
+    if (note.alarms || call.sources.history->is_skipped(note.epoch)) ++examined;
+    if (!note.alarms || !period.fits_date_of(note.epoch)) continue;
     for (const AlarmNote& alarm : *note.alarms) {
       if (!is_among(countries, alarm.country)) continue;
       sheet.rows.push_back(

@@ -23,9 +23,14 @@ HttpResponse handovers(const Call& call) {
   const std::uint32_t terms_behind = (current.value - first.value) / genesis.term_epochs;
   const Epoch last = first + std::min(terms_behind, kHandoversAPage) * genesis.term_epochs;
   const bool is_current = is_latest || terms_behind == 1;
-  HttpResponse response = call.cached(fmt::format("handovers {} {}", first.value, last.value), is_current, [&] {
+  const Gaps gaps = call.gaps();
+  const std::string name = fmt::format("handovers {} {} {}", first.value, last.value, gaps.newest_start().value);
+  HttpResponse response = call.cached(name, is_current, [&] {
     const std::vector<Handover> page = load_handovers(genesis, call.sources.archive, first, last);
-    if (first + page.size() * genesis.term_epochs != last) call.missing(first, "handovers from the term");
+    std::size_t ended_terms = 0;
+    for (Epoch end = last; end > first; end = end - genesis.term_epochs)
+      ended_terms += gaps.that_skips(end - 1) == nullptr ? 1 : 0;
+    if (page.size() != ended_terms) call.missing(first, "handovers from the term");
     return binary_response(encode(page));
   });
   if (terms_behind > kHandoversAPage) {
@@ -38,7 +43,7 @@ HttpResponse handovers(const Call& call) {
 HttpResponse last_handover(const Call& call) {
   return call.sealed_resource("handover", [&](Epoch epoch) {
     const Epoch term = call.genesis().term_start(epoch);
-    if (term == Epoch{0}) return binary_response(encode(std::vector<Handover>{}));
+    if (term == Epoch{0} || call.skipped_by(term - 1)) return binary_response(encode(std::vector<Handover>{}));
     const std::vector<Handover> one =
         load_handovers(call.genesis(), call.sources.archive, term - call.genesis().term_epochs, term);
     if (one.empty()) call.missing(epoch, "handover to the committee");

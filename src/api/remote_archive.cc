@@ -17,6 +17,12 @@ Value decoded(const std::string& body, const Url& url, std::string_view what) {
 
 }  // namespace
 
+std::shared_ptr<const Network> network_served_by(const Egress& egress, const Url& node) {
+  auto genesis = decode<Genesis>(bytes_of(download(egress, node, "/v1/genesis").required()));
+  genesis.check();
+  return std::make_shared<const Network>(std::move(genesis));
+}
+
 std::string download_newest(HttpClient& node, std::string_view file, const client::Notice& notice) {
   const Download latest = node.get(fmt::format("/v1/epochs/latest/{}", file), client::kNotCaughtUp);
   if (!latest.cause.contains(client::kNotCaughtUp)) return latest.required();
@@ -40,20 +46,28 @@ void RemoteArchive::fetch_handovers(Epoch from) const {
   const client::Source node = std::bind_front(&RemoteArchive::file_at, this);
   page_.values.clear();
   for (const Handover& handover : client::handovers_at(node, fmt::format("/v1/handovers?from={}", from.value))) {
-    from = from + term_epochs_;
-    page_.values[{Table::kSeal, from - 1}] = encode(handover.seal);
-    page_.values[{Table::kCommittee, from}] = encode(handover.successor);
+    const Epoch last = handover.seal.statement.epoch;
+    page_.values[{Table::kSeal, last}] = encode(handover.seal);
+    page_.values[{Table::kCommittee, last + 1}] = encode(handover.successor);
   }
 }
 
 std::optional<Bytes> RemoteArchive::get(const Key& key) const {
+  const auto file_or_none = [this](const std::string& path) {
+    return node_.get(path).body.transform([](const std::string& body) { return Bytes(body.begin(), body.end()); });
+  };
+  if (key.table == Table::kRestart) {
+    if (!restarts_.contains(key.epoch))
+      restarts_[key.epoch] =
+          file_or_none("/v1/restarts/" + (key.epoch == Epoch{0} ? "index" : std::to_string(key.epoch.value)));
+    return restarts_.at(key.epoch);
+  }
   if (key.table == Table::kCommittee && key.epoch.value >= term_epochs_ && !page_.values.contains(key)) {
     fetch_handovers(key.epoch - term_epochs_);
   }
   const auto* served = std::ranges::find(kServedTables, key.table, &ServedTable::table);
   if (served == kServedTables.end() || page_.values.contains(key)) return page_.get(key);
-  const auto body = node_.get(fmt::format("/v1/epochs/{}/{}", key.epoch.value, served->name)).body;
-  return body ? std::optional(Bytes(body->begin(), body->end())) : std::nullopt;
+  return file_or_none(fmt::format("/v1/epochs/{}/{}", key.epoch.value, served->name));
 }
 
 Epoch RemoteArchive::last_complete(const client::Notice& notice) const {

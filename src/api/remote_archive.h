@@ -7,6 +7,8 @@
 
 namespace driftway {
 
+std::shared_ptr<const Network> network_served_by(const Egress& egress, const Url& node);  // By that node's word.
+
 // A file of the node's latest complete epoch. A node that is not level with its peers cannot tell which that is. Then
 // it is of the newest that the node holds, and `notice` is told so.
 std::string download_newest(HttpClient& node, std::string_view file, const client::Notice& notice);
@@ -32,6 +34,7 @@ class RemoteArchive final : public Archive {
   mutable HttpClient node_;
   std::uint32_t term_epochs_;
   mutable MemoryArchive page_;  // Of handovers: the last one fetched.
+  mutable std::map<Epoch, std::optional<Bytes>> restarts_;
 };
 
 }  // namespace driftway

@@ -1,4 +1,5 @@
 // Submitting a report, and asking what became of it. `saved` and `refused` come only from a sealed block in the store.
+// If a restart skipped the epoch, the report is `skipped` for as long as no such block has turned up.
 #include "api/route.h"
 #include "http/json.h"
 
@@ -11,13 +12,17 @@ struct Enquiry {
   Epoch epoch;
   RelayIndex relay;
   Digest hash;
+  std::optional<Epoch> skipped_by;
 
   HttpResponse answer(std::string_view state, Json receipt, HttpStatus status) const {
-    return json_response(
-        {{"state", state}, {"epoch", epoch}, {"relay", relay}, {"hash", hash}, {"receipt", std::move(receipt)}},
-        status);
+    return json_response({{"state", state},
+                          {"epoch", epoch},
+                          {"relay", relay},
+                          {"hash", hash},
+                          {"receipt", std::move(receipt)},
+                          {"skipped_by", or_null(skipped_by)}},
+                         status);
   }
-  HttpResponse pending() const { return answer("pending", nullptr, HttpStatus::kAccepted); }
 };
 
 const ReceiptBook* receipt_book(const Call& call, Epoch epoch) {
@@ -39,9 +44,17 @@ HttpResponse fate(const ReceiptBook& book, const Enquiry& report) {
   }
 }
 
-// A sender that took a 404 for the last word would never get its proof.
-[[noreturn]] void lacks_block(const Call& call, Epoch epoch) {
-  if (epoch < call.view.epoch && call.view.epoch.value - epoch.value <= call.view.recent_epochs) {
+HttpResponse fate_so_far(const Call& call, Enquiry report, bool is_open) {
+  const Epoch epoch = report.epoch;
+  const ReceiptBook* book = receipt_book(call, epoch);
+  report.skipped_by = call.skipped_by(epoch);
+  if (book != nullptr) return fate(*book, report);
+  if (report.skipped_by && !call.sources.archive.get({Table::kSeal, epoch})) {
+    return report.answer("skipped", nullptr, HttpStatus::kOk);
+  }
+  if (is_open) return report.answer("pending", nullptr, HttpStatus::kAccepted);
+  // A sender that took a 404 for the last word would never get its proof.
+  if (epoch < call.view.epoch && epoch >= call.gaps().back_from(call.view.epoch, call.view.recent_epochs)) {
     throw HttpError(HttpStatus::kUnavailable, "epoch", "this node is still fetching the block of epoch {}",
                     epoch.value);
   }
@@ -61,21 +74,13 @@ HttpResponse submit(const Call& call) {
 
   const std::optional<Admission> admission = call.sources.submit({bytes.begin(), bytes.end()});
   if (!admission) throw HttpError(HttpStatus::kUnavailable, "node", "this node is too busy: send the report again");
-  switch (admission->kind) {
-    case Admission::Kind::kPending:
-      // The store shows a seal a moment before the protocol hears that it is synced.
-      if (const ReceiptBook* book = receipt_book(call, report.epoch)) return fate(*book, report);
-      return report.pending();
-    case Admission::Kind::kNotYet:
-      throw HttpError(HttpStatus::kUnavailable, "epoch", "this node has not reached epoch {}", report.epoch.value);
-    case Admission::Kind::kInvalid:
-      throw HttpError(HttpStatus::kBadRequest, "body", "{}", admission->cause);
-    case Admission::Kind::kSealed:
-      break;
+  if (admission->kind == Admission::Kind::kNotYet) {
+    throw HttpError(HttpStatus::kUnavailable, "epoch", "this node has not reached epoch {}", report.epoch.value);
   }
-  const ReceiptBook* book = receipt_book(call, report.epoch);
-  if (book == nullptr) lacks_block(call, report.epoch);
-  return fate(*book, report);
+  if (admission->kind == Admission::Kind::kInvalid)
+    throw HttpError(HttpStatus::kBadRequest, "body", "{}", admission->cause);
+  // The store shows a seal a moment before the protocol hears that it is synced.
+  return fate_so_far(call, report, admission->kind == Admission::Kind::kPending);
 }
 
 HttpResponse ask(const Call& call) {
@@ -85,9 +90,7 @@ HttpResponse ask(const Call& call) {
   } catch (const Invalid& cause) {
     throw HttpError(HttpStatus::kBadRequest, "hash", "{}", cause.what());
   }
-  if (const ReceiptBook* book = receipt_book(call, report.epoch)) return fate(*book, report);
-  if (report.epoch != call.view.epoch) lacks_block(call, report.epoch);
-  return report.pending();
+  return fate_so_far(call, report, report.epoch == call.view.epoch);
 }
 
 }  // namespace

@@ -46,6 +46,20 @@ void throw_missing(const NodeView& view, Epoch epoch, std::string_view what) {
   throw HttpError(HttpStatus::kNotFound, "epoch", "this node does not keep the {} of epoch {}", what, epoch.value);
 }
 
+std::optional<Epoch> Call::skipped_by(Epoch epoch) const {
+  const Gaps all = gaps();
+  const Gap* gap = all.that_skips(epoch);
+  return gap == nullptr ? std::nullopt : std::optional(gap->proven_under);
+}
+
+void Call::missing(Epoch epoch, std::string_view what) const {
+  if (const auto restart = skipped_by(epoch); restart && !sources.archive.get({Table::kSeal, epoch})) {
+    throw HttpError(HttpStatus::kNotFound, "epoch", "the restart at epoch {} skipped epoch {}", restart->value,
+                    epoch.value);
+  }
+  throw_missing(view, epoch, what);
+}
+
 Bytes Call::stored(Table table, Epoch epoch, std::string_view what) const {
   std::optional<Bytes> bytes = sources.archive.get({table, epoch});
   if (!bytes) missing(epoch, what);
@@ -89,8 +103,14 @@ HttpResponse Call::sealed_resource(std::string_view name, const std::function<Ht
     rendered.headers.set("Driftway-Closed-At-Ms", std::to_string(statement.closed_at.time_since_epoch().count()));
     return brief(std::move(rendered));
   };
-  return cached(fmt::format("{}#{}", path, revision), asked == view.last_complete && !name.contains('?'),
-                std::cref(render_with_headers));
+  const bool is_newest = asked == view.last_complete;
+  HttpResponse response =
+      cached(fmt::format("{}#{}", path, revision), is_newest && !name.contains('?'), std::cref(render_with_headers));
+  // It may have been cached before the restart.
+  if (const auto restart = is_newest ? std::nullopt : skipped_by(asked)) {
+    response.headers.set("Driftway-Orphaned-By", std::to_string(restart->value));
+  }
+  return response;
 }
 
 HttpResponse Call::brief(HttpResponse response) const {

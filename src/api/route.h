@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "api/api.h"
+#include "log/gaps.h"
 
 namespace driftway {
 
@@ -35,7 +36,10 @@ struct Call {
 
   Epoch epoch() const;  // The parameter `epoch`: a number, or the last complete epoch.
 
-  [[noreturn]] void missing(Epoch epoch, std::string_view what) const { throw_missing(view, epoch, what); }
+  Gaps gaps() const { return Gaps::of(sources.archive); }
+  std::optional<Epoch> skipped_by(Epoch epoch) const;  // The first epoch of the restart that left it out, if one did.
+
+  [[noreturn]] void missing(Epoch epoch, std::string_view what) const;
   Bytes stored(Table table, Epoch epoch, std::string_view what) const;
 
   // Something that never changes under this name. Only a fixed few names may be current at any time.
@@ -55,7 +59,7 @@ struct Call {
   HttpResponse sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render,
                                std::uint32_t revision = 0) const;
 
-  // Sets Cache-Control. Nothing is cached for long, since a relaunch gives every URL to another network.
+  // Sets Cache-Control. Nothing is cached for long, since a new launch gives every URL to another network.
   HttpResponse brief(HttpResponse response) const;
   // For an answer that is only this node's word. Unless it is about a numbered epoch, no cache may serve it unasked,
   // since that would go on saying that all is well after the node has died.
@@ -78,6 +82,7 @@ void add_epoch_routes(Routes& routes);
 void add_verdict_routes(Routes& routes);
 void add_bundle_routes(Routes& routes);
 void add_log_routes(Routes& routes);
+void add_restart_routes(Routes& routes);
 void add_partner_routes(Routes& routes);
 void add_report_routes(Routes& routes);
 void add_explain_routes(Routes& routes);

@@ -1,2 +1,2 @@
 find_package(OpenSSL 3 REQUIRED COMPONENTS Crypto)
-driftway_library(directory driftway_files driftway_roster driftway_http_client OpenSSL::Crypto)
+driftway_library(directory driftway_files driftway_log driftway_http_client OpenSSL::Crypto)

@@ -162,7 +162,7 @@ class OpenVolume {
 }  // namespace
 
 std::string_view to_string(Blank blank) {
-  constexpr std::array kNames{"not-enrolled", "incomplete", "not-kept"};
+  constexpr std::array kNames{"not-enrolled", "incomplete", "not-kept", "skipped"};
   return kNames.at(std::to_underlying(blank));
 }
 
@@ -173,7 +173,28 @@ std::vector<EpochNote> Index::notes(EpochRange epochs) const {
       if (each.epoch >= epochs.first && each.epoch < epochs.end) found.push_back(std::move(each));
     }
   }
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [first, end] : skipped_) {
+    Notes blanks;
+    for (Epoch epoch = std::max(first, epochs.first); epoch < std::min(end, epochs.end); epoch = epoch + 1) {
+      blanks.push_back({epoch});
+    }
+    const auto place_of = [&](Epoch epoch) { return std::ranges::lower_bound(found, epoch, {}, &EpochNote::epoch); };
+    found.insert(found.erase(place_of(first), place_of(end)), blanks.begin(), blanks.end());
+  }
   return found;
+}
+
+bool Index::is_skipped(Epoch epoch) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(skipped_, [&](const EpochRange& each) { return each.first <= epoch && epoch < each.end; });
+}
+
+void Index::set_skipped(std::vector<EpochRange> ascending) {
+  const std::scoped_lock lock(mutex_);
+  if (std::ranges::equal(skipped_, ascending, {}, &EpochRange::end, &EpochRange::end)) return;
+  skipped_ = std::move(ascending);
+  ++revision_;
 }
 
 std::optional<EpochNote> Index::note(Epoch epoch) const {
@@ -239,6 +260,7 @@ std::vector<Stretch> Index::stretches(const std::string& id, EpochRange epochs) 
     if (next_note != known.end() && next_note->epoch == epoch) {
       said = (next_note++)->complete ? Blank::kNotEnrolled : Blank::kIncomplete;
       if (const Mark* mark = runs.find(epoch)) said = *mark;
+      if (is_skipped(epoch)) said = Blank::kSkipped;
     }
     if (found.empty() || found.back().said != said) found.push_back({{epoch}, said});
     found.back().epochs.end = epoch + 1;
@@ -255,7 +277,7 @@ Spell Index::spell(const std::string& id, Status status, Epoch epoch) const {
       if (const auto* mark = std::get_if<Mark>(&said)) {
         if (mark->status != status) return {status, since, Spell::Before::kOtherStatus};
         since = epochs.first;
-      } else if (const Blank blank = std::get<Blank>(said); blank != Blank::kIncomplete) {
+      } else if (const Blank blank = std::get<Blank>(said); blank != Blank::kIncomplete && blank != Blank::kSkipped) {
         return {status, since, blank == Blank::kNotKept ? Spell::Before::kNotKept : Spell::Before::kNotEnrolled};
       }
     }

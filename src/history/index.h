@@ -44,7 +44,7 @@ struct Tally {
 };
 
 // Why a relay has no mark in an epoch.
-enum class Blank : std::uint8_t { kNotEnrolled, kIncomplete, kNotKept };
+enum class Blank : std::uint8_t { kNotEnrolled, kIncomplete, kNotKept, kSkipped };
 std::string_view to_string(Blank blank);
 
 // Epochs in a row that said the same of a relay.
@@ -60,7 +60,9 @@ class Index {
 
   std::uint64_t revision() const { return revision_; }  // It grows after each addition.
 
-  std::vector<EpochNote> notes(EpochRange epochs) const;  // Ascending, of those that are here.
+  // Ascending, of those that are here. A number that a restart skipped has one too: it is incomplete, and has no date.
+  std::vector<EpochNote> notes(EpochRange epochs) const;
+  bool is_skipped(Epoch epoch) const;
   std::optional<EpochNote> note(Epoch epoch) const;
   std::set<Epoch> examined_by_this_version(Epoch end) const;  // See kSignsVersion.
 
@@ -76,6 +78,7 @@ class Index {
   std::map<Epoch, std::vector<AlarmNote>> alarms_since_start() const;
   std::string problem() const;  // Why it is not being kept up to date. Empty if it is.
 
+  void set_skipped(std::vector<EpochRange> ascending);  // That hides any orphan which was added before.
   void set_problem(std::string cause);
   void repair();  // Has the store look after itself, which throws if that changed anything.
 
@@ -88,6 +91,7 @@ class Index {
   std::atomic<std::uint64_t> revision_ = 0;
   mutable std::mutex mutex_;  // For the rest.
   std::map<Epoch, std::vector<AlarmNote>> alarms_since_start_;
+  std::vector<EpochRange> skipped_;
   std::string problem_;
 };
 

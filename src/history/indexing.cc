@@ -1,5 +1,6 @@
 #include "history/indexing.h"
 
+#include "log/gaps.h"
 #include "log/judging.h"
 
 namespace driftway::history {
@@ -149,6 +150,12 @@ bool update_index(Index& index, const std::shared_ptr<const Network>& network, c
                   const std::function<bool()>& may_go_on, AtHand* at_hand) {
   index.repair();
   const ForgivingArchive log(archive);
+  std::vector<EpochRange> skipped;
+  for (const Gap& gap : Gaps::of(log).all) {
+    if (gap.record.first_epoch() <= end) skipped.push_back({gap.record.base + 1, gap.record.first_epoch()});
+  }
+  log.throw_any_failure();  // Without the gaps, an orphan would pass for an epoch of the line.
+  index.set_skipped(std::move(skipped));
   if (!add_verdicts(index, log, end, may_go_on)) return false;
   AtHand nothing;
   Examiner examiner(index, network, log, at_hand == nullptr ? nothing : *at_hand);

@@ -4,28 +4,38 @@ namespace driftway {
 
 void check_against_checkpoint(const Network& network, const Archive& archive, const TrustedCommittee& trusted,
                               const Statement& statement) {
-  const Genesis& genesis = network.genesis;
-  Term term = Term::first_of(network);
-  if (const Epoch start = genesis.term_start(trusted.epoch); start != term.start) {
-    term.start = start;
-    term.committee = archive.load_required<CommitteeKeys>(Table::kCommittee, start, "committee");
-  }
-  require(committee_hash(term.committee) == trusted.hash, "this log has another committee than the checkpoint names");
-  for (const Handover& handover : load_handovers(genesis, archive, term.start, statement.epoch))
-    term.hand_over(handover);
+  const Gaps gaps = Gaps::of(archive);
+  const auto committee_of = [&](Epoch epoch) {
+    std::optional<CommitteeKeys> committee = proven_committee(network, archive, epoch);
+    if (!committee) throw Error("this copy of the log does not hold the committee of epoch {}", epoch.value);
+    return std::move(*committee);
+  };
+  const Epoch start = network.genesis.term_start(trusted.epoch);
+  require(gaps.that_skips(start) == nullptr, "a restart in this log has passed over the checkpoint's committee");
+  CommitteeKeys committee = committee_of(start);
+  require(committee_hash(committee) == trusted.hash, "this log has another committee than the checkpoint names");
 
   const auto decision_of = [&](Epoch epoch) {
     return archive.load_required<Decision>(Table::kDecision, epoch, "decision");
   };
-  Epoch epoch = std::max(term.start, statement.epoch);
+  Epoch epoch = std::max(start, statement.epoch);
   const Decision vouched = decision_of(epoch);
-  require(vouched.header.epoch == epoch && epoch < term.end(), "a handover after the checkpoint is missing");
-  vouched.check(network.id, term.committee);
+  require(vouched.header.epoch == epoch, "a decision is of another epoch");
+  vouched.check(network.id, epoch == start ? committee : committee_of(epoch));
   Header header = vouched.header;
-  for (; epoch > statement.epoch; epoch = epoch - 1) {
-    const Digest named = std::exchange(header, decision_of(epoch - 1).header).previous_block;
-    if (header.hash() != named) throw Invalid("epoch {} of this log does not lead to the checkpoint", epoch.value - 1);
+  while (epoch > statement.epoch) {
+    Digest named = header.previous_block;
+    if (const Gap* gap = gaps.that_skips(epoch - 1)) {
+      const Statement base = archive.load_required<Seal>(Table::kSeal, gap->record.base, "seal").statement;
+      require(gap->record.hash() == named && base.hash() == gap->record.base_hash,
+              "a restart of this log does not lead to the checkpoint");
+      named = base.block;
+    }
+    epoch = gaps.before(epoch);
+    header = decision_of(epoch).header;
+    if (header.hash() != named) throw Invalid("epoch {} of this log does not lead to the checkpoint", epoch.value);
   }
+  require(epoch == statement.epoch, "a restart has left that epoch an orphan, so no later committee vouches for it");
   if (header.hash() != statement.block)
     throw Invalid("the checkpoint's log has another block in epoch {}", epoch.value);
 }

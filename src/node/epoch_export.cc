@@ -1,36 +1,73 @@
 #include "node/epoch_export.h"
 
 #include "log/memory_archive.h"
+#include "log/restarting.h"
 
 namespace driftway {
+namespace {
+
+constexpr std::uint8_t kFormatWithRestarts = 3;
+
+}  // namespace
+
+void EpochExport::write(Writer& writer) const {
+  writer.put_all(restarts.empty() ? kFormatVersion : kFormatWithRestarts, network, epoch, handovers, state, record);
+  if (!restarts.empty()) writer.put(restarts);
+}
+
+EpochExport EpochExport::read(Reader& reader) {
+  const auto format = reader.get<std::uint8_t>();
+  if (format != kFormatVersion && format != kFormatWithRestarts) {
+    throw Invalid("its format is {}, and this program reads {} and {}", format, kFormatVersion, kFormatWithRestarts);
+  }
+  EpochExport read;
+  reader.get_all(read.network, read.epoch, read.handovers, read.state, read.record);
+  if (format == kFormatWithRestarts) reader.get_all(read.restarts);
+  require(read.restarts.empty() == (format == kFormatVersion), "it has an empty list of restarts");
+  return read;
+}
 
 EpochExport export_epoch(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,
                          const AfterEachEpoch& progress) {
   Record record = load_record(archive, epoch);
   std::optional<State> state =
       epoch == Epoch{0} ? first_state(network->genesis) : archive.load<State>(Table::kState, epoch);
+  std::vector<ProvenGap> restarts;
+  for (const Gap& gap : Gaps::of(archive).all) {
+    if (gap.record.attempts.front().first_epoch > epoch) break;
+    restarts.push_back({gap, archive.load_required<RestartProof>(Table::kRestart, gap.proven_under, "restart")});
+  }
+  if (!state && !restarts.empty() && restarts.back().gap.record.first_epoch() == epoch) {
+    const RestartRecord& restart = restarts.back().gap.record;
+    state = state_after(restart, recompute(network, archive, restart.base, progress).next);
+  }
   if (!state) state = recompute(network, archive, epoch - 1, progress).next;
   return {.network = network->id,
           .epoch = epoch,
           .handovers = load_handovers(network->genesis, archive, {}, epoch),
           .state = std::move(*state),
-          .record = std::move(record)};
+          .record = std::move(record),
+          .restarts = std::move(restarts)};
 }
 
 Outcome recompute(const std::shared_ptr<const Network>& network, const EpochExport& exported) {
-  const auto& [format, its_network, epoch, handovers, state, record] = exported;
-  if (format != kFormatVersion) throw Invalid("its format is {}, and this program reads {}", format, kFormatVersion);
+  const auto& [its_network, epoch, handovers, state, record, restarts] = exported;
   require(its_network == network->id, "it is of another network");
-  require(handovers.size() == epoch.value / network->genesis.term_epochs, "it has the wrong number of handovers");
 
   MemoryArchive archive;
   const auto put = [&](Table table, Epoch under, const auto& value) { archive.values[{table, under}] = encode(value); };
-  Epoch term;
-  for (const Handover& handover : handovers) {
-    term = term + network->genesis.term_epochs;
-    put(Table::kSeal, term - 1, handover.seal);
-    put(Table::kCommittee, term, handover.successor);
+  Gaps gaps;
+  for (const auto& [gap, proof] : restarts) {
+    gaps.all.push_back(gap);
+    put(Table::kRestart, gap.proven_under, proof);
   }
+  put(Table::kRestart, {}, gaps);
+  for (const auto& [seal, successor] : handovers) {
+    put(Table::kSeal, seal.statement.epoch, seal);
+    put(Table::kCommittee, seal.statement.epoch + 1, successor);
+  }
+  require(encode(load_handovers(network->genesis, archive, {}, epoch)) == encode(handovers),
+          "it has the wrong handovers");
   put(Table::kState, epoch, state);
   put(Table::kDecision, epoch, record.decision);
   put(Table::kBlock, epoch, Block{record.decision.header, record.body});

@@ -2,16 +2,26 @@
 #pragma once
 
 #include "log/replay.h"
+#include "log/restart_proof.h"
 
 namespace driftway {
 
+struct ProvenGap {
+  Gap gap;
+  RestartProof proof;
+};
+
 struct EpochExport {
-  std::uint8_t format = kFormatVersion;
   NetworkId network;
   Epoch epoch;
   std::vector<Handover> handovers;  // From the first committee to the epoch's.
   State state;
   Record record;
+  std::vector<ProvenGap> restarts;  // On that way.
+
+  // It begins with its format: 3 if it has restarts, and otherwise 2, which ends before them.
+  void write(Writer& writer) const;
+  static EpochExport read(Reader& reader);
 };
 
 using AfterEachEpoch = std::function<void(const Outcome&)>;

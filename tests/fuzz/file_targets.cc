@@ -3,6 +3,7 @@
 #include "config/founding.h"
 #include "config/node_files.h"
 #include "directory/onionoo.h"
+#include "directory/restart_notice.h"
 #include "files/whole_file.h"
 #include "study/model_csv.h"
 #include "study/round_trips.h"
@@ -90,6 +91,17 @@ std::string sample_config() {
                       .relays = {{description, "relay.key", listen, true}}});
 }
 
+void read_restart_notice(const fs::path& file) {
+  const std::string text = RestartNotice::parse(read_file(file), "notice", {}, 24).text();
+  expect(RestartNotice::parse(text, "notice", {}, 24).text() == text, "a restart's notice does not read back");
+}
+
+std::string sample_restart_notice() {
+  RestartNotice notice({}, {{700}, {}, {{{720}}}});
+  notice.sign(testing::key_of(0));
+  return notice.text();
+}
+
 std::string sample_requests() {
   return requests_text(std::array{founding_request("test", testing::key_of(0), testing::description_of(0))});
 }
@@ -130,6 +142,7 @@ void add_file_targets(Targets& targets) {
   add("directory_csv", read_directory, [] { return directory_text(*History::get().directory); });
   add("directory_edition", read_directory,
       [] { return signed_directory_text(directory_text(*History::get().directory), {}, testing::key_of(0)); });
+  add("restart_notice", read_restart_notice, sample_restart_notice);
   add("onionoo", [](const fs::path& file) { parse_onionoo_details(read_file(file), "details"); }, text(kOnionoo));
   add("requests_csv", [](const fs::path& file) { read_founders("test", std::array{file}); }, sample_requests);
   add("history_csv", read_history, text(kHistory));

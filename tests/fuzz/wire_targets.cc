@@ -187,6 +187,7 @@ std::vector<Bytes> http_seeds() {
       {"basis", "own-town"}, {"ping", ""}};
   std::vector<Bytes> seeds;
   for (const Route& route : all_routes()) {
+    if (route.path.contains("{first}") || route.path == "/v1/endorsements") continue;  // This log has no restart.
     for (const char* epoch : {std::string_view(route.path).contains("{step}") ? "held" : "3", "latest"}) {
       std::string path = route.path;
       for (const auto& [name, value] :

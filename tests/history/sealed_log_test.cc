@@ -198,9 +198,10 @@ TEST_F(SealedLog, NoPublicRouteWorksForStrangersOnceTheRationIsUsedUp) {
   for (const Route& route : all_routes()) {
     if (route.audience > Audience::kPage) continue;
     for (const char* epoch : {"4", "held"}) {
-      const std::string target = fmt::format(fmt::runtime(route.path), fmt::arg("epoch", epoch),
-                                             fmt::arg("step", "all"), fmt::arg("file", "index.html")) +
-                                 (route.query.empty() ? "" : queries.at(route.query.front()));
+      const std::string target =
+          fmt::format(fmt::runtime(route.path), fmt::arg("epoch", epoch), fmt::arg("step", "all"), fmt::arg("first", 6),
+                      fmt::arg("file", "index.html")) +
+          (route.query.empty() ? "" : queries.at(route.query.front()));
       api.answer({.target = target});  // The latest epoch's files are made once.
       archive.large_reads = 0;
       const HttpStatus status = api.answer({.target = target}).status;

@@ -27,7 +27,7 @@ class OpenApi(OperatorTest):
         names = [each["name"] for each in operation.get("parameters", []) if each["in"] == "query"]
         values = QUERY_VALUES | ({"country": "DE"} if path.endswith("/preview") else {})
         query = "&".join(f"{name}={values[name]}" for name in names)
-        target = path.format(epoch=epoch, relay=0, file="page.js", step=3) + f"?{query}"
+        target = path.format(epoch=epoch, relay=0, file="page.js", step=3, first=2) + f"?{query}"
         response, body = self.operators[0].request(target, method.upper(), port, **options)
         described = operation["responses"]
         is_error = response.status >= 400
@@ -41,6 +41,8 @@ class OpenApi(OperatorTest):
 
     def check_reading(self, path: str, tags: list[str]) -> None:
         response = self.ask(path, "get", "latest")
+        if "{first}" in path:  # This network has had no restart.
+            return self.assertEqual(response.status, 404)
         self.assertEqual(response.status, 200)
         first = self.complete if "/preview" in path or "/round-trips" in path else 0  # They need a complete epoch.
         first = "held" if "{step}" in path else first

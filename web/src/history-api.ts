@@ -14,7 +14,7 @@ export interface PeriodSheet<Row> extends Sheet<Row> {
   epochs_missing: number;
 }
 
-export type Blank = "not-enrolled" | "incomplete" | "not-kept";
+export type Blank = "not-enrolled" | "incomplete" | "not-kept" | "skipped";
 
 /** With a blank status, every other field is null. */
 export interface Mark {

@@ -10,6 +10,7 @@ const BLANKS: Record<Blank, string> = {
   "not-enrolled": "not enrolled",
   incomplete: "no verdict",
   "not-kept": "not kept here",
+  skipped: "skipped by a restart",
 };
 
 const isBlank = (status: Status | Blank): status is Blank => status in BLANKS;

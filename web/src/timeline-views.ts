@@ -17,7 +17,7 @@ function stretchesOf(request: Request, sheet: Stretches): Child[] {
     return gradeOfMark(stretch) ? html("a", { href }, stretchText(stretch)) : stretchText(stretch);
   };
   const others = ({ first_epoch, status }: Stretch): Child => {
-    const hasTwoVerdicts = first_epoch > sheet.first_epoch && status !== "incomplete" && status !== "not-kept";
+    const hasTwoVerdicts = first_epoch > sheet.first_epoch && !["incomplete", "not-kept", "skipped"].includes(status);
     const href = addressOf({ view: "changes", to: String(first_epoch) });
     return hasTwoVerdicts ? html("a", { href, "aria-label": `Changes in epoch ${first_epoch}` }, "Changes") : "";
   };

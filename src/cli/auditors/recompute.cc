@@ -102,12 +102,6 @@ void run_recompute(const LogOptions& options) {
   });
 }
 
-std::shared_ptr<const Network> network_served_by(const Egress& egress, const Url& node) {
-  auto genesis = decode<Genesis>(bytes_of(download(egress, node, "/v1/genesis").required()));
-  genesis.check();
-  return std::make_shared<const Network>(std::move(genesis));
-}
-
 EpochExport checked_export(const Egress& egress, const LogOptions& options,
                            const std::shared_ptr<const Network>& network,
                            const std::optional<TrustedCommittee>& trusted) {

@@ -179,21 +179,15 @@ class Doctor {
     return fmt::format("within {} s of {}", kLargestClockError.count(), options_.node);
   }
 
-  void require_due_checkpoint() const {
-    if (network_) check_checkpoint_is_due(network_->genesis, config_.checkpoint, SystemClock().now().wall);
-  }
-
   std::string node() {
     try {
       running_ = LocalNode::at(egress_, local_url(config_));
     } catch (const Error& cause) {
       if (network_) refuse_old_trust(network_->genesis, state_, config_.checkpoint, SystemClock().now().wall);
-      require_due_checkpoint();
       throw Doubt("it does not seem to be running: {}", cause.what());
     }
     const Json& status = running_->status;
     if (network_) running_->require_network(network_->id);
-    if (status.at("caught_up") != true) require_due_checkpoint();
     running_->require_health(config_);
     return fmt::format("running and caught up, with {} peers", status.at("peers").get<int>());
   }
