@@ -1,7 +1,8 @@
 """Reads what the machines of a timed run left. lab/cluster/time_sheet.h has the format."""
 
 import json
-from collections import Counter
+import sys
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,7 +14,6 @@ Json = dict[str, Any]
 MEMBER_STEPS = ("lists", "proposal", "block", "notarized", "decided", "judged", "beacon", "sealed", "served", "fetched")
 OTHER_STEPS = ("block", "decided", "judged", "sealed", "served", "fetched")
 ITEMS = "reports dealings lists changes tickets proposals votes votes votes votes votes openings endorsements".split()
-BY_KIND = ("step.", "in.", "out.")
 
 
 def json_lines(file: Path) -> Iterator[Json]:
@@ -60,7 +60,6 @@ class Machine:
     record: Json
     facts: Json = field(default_factory=dict)
     readings: list[Reading] = field(default_factory=list)
-    readings_by_kind: list[Reading] = field(default_factory=list)
     judgings: list[Json] = field(default_factory=list)
     requests: list[Json] = field(default_factory=list)
     fetched_at: dict[int, int] = field(default_factory=dict)
@@ -68,21 +67,15 @@ class Machine:
     @staticmethod
     def read(record_file: Path) -> "Machine":
         machine = Machine(json.loads(record_file.read_text()))
-        last = last_by_kind = 0
+        last = 0
         for line in json_lines(record_file.with_suffix(".times")):
             if "machine" in line:
                 machine.facts = line["machine"]
-                last = last_by_kind = line["at"]
+                last = line["at"]
             elif "job" not in line:
                 at = line.pop("at")
-                by_kind: Counter[str] = Counter()
-                for name in [name for name in line if name.startswith(BY_KIND)]:
-                    by_kind[readable(name)] += line.pop(name)
-                machine.readings.append(Reading(last, at, line))
+                machine.readings.append(Reading(last, at, {sys.intern(name): n for name, n in line.items()}))
                 last = at
-                if by_kind:
-                    machine.readings_by_kind.append(Reading(max(last_by_kind, at - 1000), at, by_kind))
-                    last_by_kind = at
             elif line["job"] == "judging":
                 machine.judgings.append(line)
         for line in json_lines(record_file.with_suffix(".clients")):
@@ -94,15 +87,15 @@ class Machine:
 
     def between(self, begins: float, ends: float) -> dict[str, float]:
         """Every counter's growth, and the uses of the time."""
-        total: dict[str, float] = {}
-        for readings, has_uses in ((self.readings, True), (self.readings_by_kind, False)):
-            for reading in readings:
-                if reading.ends <= begins or reading.begins >= ends:
-                    continue
-                share = reading.overlap(begins, ends)
-                uses = {"use." + name: ms for name, ms in reading.uses().items()} if has_uses else {}
-                for name, amount in (reading.growth | uses).items():
-                    total[name] = total.get(name, 0) + share * amount
+        total: dict[str, float] = defaultdict(float)
+        for reading in self.readings:
+            if reading.ends <= begins or reading.begins >= ends:
+                continue
+            share = reading.overlap(begins, ends)
+            for name, amount in reading.growth.items():
+                total[readable(name)] += share * amount
+            for name, ms in reading.uses().items():
+                total["use." + name] += share * ms
         return total
 
 

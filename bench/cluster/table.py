@@ -49,9 +49,9 @@ def mean_of(totals: list[dict[str, float]], count: int) -> dict[str, float]:
     return mean
 
 
-def largest(mean: dict[str, float], prefix: str) -> str:
+def largest(mean: dict[str, float], prefix: str, unit: int = 1) -> str:
     named = sorted(((amount, name) for name, amount in mean.items() if name.startswith(prefix)), reverse=True)
-    return ", ".join(f"{name.removeprefix(prefix)} {amount:.0f}" for amount, name in named[:LARGEST_SHOWN])
+    return ", ".join(f"{name.removeprefix(prefix)} {amount / unit:.0f}" for amount, name in named[:LARGEST_SHOWN])
 
 
 def judging_ms(machine: Machine) -> float:
@@ -69,7 +69,9 @@ def print_limit(plan: Json, epoch: int, waits: list[Wait], typical_judging_ms: f
     if plan["faults"]["two_reports"] and epoch >= plan["faults"]["from_epoch"]:
         share = plan["colluders"] / 2  # Of two reports, a node holds the wrong one half of the time.
         length = 1000 * plan["epoch_seconds"]
-        all_kb = median(wait.machine.between(wait.close - length / 2, wait.close)["in.reports"] for wait in waits)
+        all_kb = (
+            median(wait.machine.between(wait.close - length / 2, wait.close)["in.reports"] for wait in waits) / 1000
+        )
         parts[f"{share * all_kb:.0f} KB of other reports"] = 8 * share * all_kb / plan["lines"]["mbit"]
         check_us = median(each["signature_check_us"] for each in facts)
         parts["their signatures"] = share * plan["relays"] * check_us / 1000
@@ -114,7 +116,7 @@ def print_phases(waits: list[Wait], end: float) -> None:
         notes += [
             f"- {title}, mean ms of threads: {largest(whole, 'thread.')}. Busy, also while computing: {busy}.",
             f"  The driver's ms by event: {largest(whole, 'step.')}.",
-            f"  KB in: {largest(whole, 'in.')}. KB out: {largest(whole, 'out.')}.",
+            f"  KB in: {largest(whole, 'in.', 1000)}. KB out: {largest(whole, 'out.', 1000)}.",
         ]
     up = [wait for wait in waits if not wait.was_down]
     row(f"**All, {len(waits)}**", *time_cells(waits, None), *use_cells(mean_of([w.until(end) for w in up], len(up))))
@@ -123,7 +125,7 @@ def print_phases(waits: list[Wait], end: float) -> None:
 
 def causes_of(wait: Wait, typical_judging_ms: float) -> dict[str, float]:
     """Divides its wait, with its work counted at the typical machine's speed."""
-    total = defaultdict(float, wait.until(wait.ends))
+    total = wait.until(wait.ends)
     busy = total["use.computing"] + total["use.system"] + total["use.lab"]
     work = busy * typical_judging_ms / (judging_ms(wait.machine) or typical_judging_ms or 1)
     return {

@@ -189,16 +189,14 @@ void TimeSheet::run(const std::stop_token& stop) {
   };
   Counters written = read_counters();
   for (auto second = since_close() / kOtherwise; rest(stop, until_next());) {
-    Counters counters = read_counters();
     if (const auto present = since_close() / kOtherwise; std::exchange(second, present) != present) {
       threads_ = threads_by_id();
-      const std::scoped_lock lock(mutex_);
-      counters.insert(by_kind_.begin(), by_kind_.end());
     }
     auto line = nlohmann::json::object();
-    for (const auto& [name, total] : counters) {
+    for (const auto& [name, total] : read_counters()) {
+      const std::int64_t unit = name.starts_with("in.") || name.starts_with("out.") ? 1 : 1000;
       // A thread that has ended takes its time out of its name's total.
-      const std::int64_t growth = total / 1000 - std::exchange(written[name], total) / 1000;
+      const std::int64_t growth = total / unit - std::exchange(written[name], total) / unit;
       if (growth > 0) line[name] = growth;
     }
     write(std::move(line));
@@ -224,6 +222,7 @@ TimeSheet::Counters TimeSheet::read_counters() {
 
   const std::scoped_lock lock(mutex_);
   counters["disk"] = microseconds_in(disk_busy_ + (now - std::min(now, committing_since_.value_or(now))));
+  counters.insert(by_kind_.begin(), by_kind_.end());
   return counters;
 }
 

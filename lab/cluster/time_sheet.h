@@ -1,17 +1,15 @@
 // Records where a node's time goes, for bench/cluster/table.py. Each line of the file is a JSON object, of one of
-// three kinds, and `at` is in Unix milliseconds:
+// three kinds. Times are in milliseconds, and `at` is Unix time.
 //
 //   {"at", "machine": {...}}      The process has started. It says what the machine hosts, and how fast it is.
-//   {"at", "job", "ms", "cpu"}    A judging, or another long job, has ended. It took so long, and so much processor
-//   time.
-//   {"at", COUNTER: growth, ...}  Since the last such line, in milliseconds or kilobytes.
+//   {"at", "job", "ms", "cpu"}    A long job has ended. It took so much time, and so much processor time.
+//   {"at", COUNTER: growth, ...}  Since the last such line: 50 ms after a close, and otherwise a second.
 //
-//   host.idle, .steal          Of the machine's mean core. A wait for the disk counts as idle.
-//   cpu.all, .lab, thread.NAME Processor time: the node's, its supervisor's, and that of the node's threads by name
-//   line.up, .down, disk       How long each was busy. The disk is, while a commit is under way.
-//   step.KIND, in.KIND, out.KIND  The protocol's processor time for a kind of event, and the kilobytes of messages
-//
-// Counters are read every 50 ms around a close, and otherwise once a second, as those of the last row always are.
+//   host.idle, host.steal         Of the machine's mean core. A wait for the disk counts as idle.
+//   cpu.all, cpu.lab              The processor time of the node, and of its supervisor
+//   thread.NAME, step.KIND        That of the node's threads, and of the protocol for each kind of event
+//   line.up, line.down, disk      How long each was busy. The disk is, while a commit is under way.
+//   in.KIND, out.KIND             The bytes of the messages that the protocol took and made
 #pragma once
 
 #include <fstream>
