@@ -88,7 +88,7 @@ Json proving_of(const Account& account) {
   return {{"step", kSteps.at(std::to_underlying(proving.step))},
           {"proved_now", proving.is_proved_now},
           {"epochs_left", proving.proof_left},
-          {"far_chance", proving.far_percent / 100.0},
+          {"far_chance", proving.far_percent ? Json(*proving.far_percent / 100.0) : Json()},
           {"estranged", proving.estranged},
           {"town_split", proving.town_is_split},
           {"town_witnesses", proving.town_witnesses},

@@ -57,10 +57,10 @@ struct Explanation {
     };
 
     Step step = Step::kBarred;
-    bool is_proved_now = false;    // In this epoch, with every witness believed.
-    std::uint8_t proof_left = 0;   // Later epochs in which it can stand on its last proof.
-    std::uint8_t far_percent = 0;  // The fitted part's chance that it is over 1,000 km from its claim.
-    Microseconds line{};           // The least by which any of its pairs is slower than the fastest curve.
+    bool is_proved_now = false;               // In this epoch, with every witness believed.
+    std::uint8_t proof_left = 0;              // Later epochs in which it can stand on its last proof.
+    std::optional<std::uint8_t> far_percent;  // The fitted part's chance that it is over 1,000 km from its claim.
+    Microseconds line{};                      // The least by which any of its pairs is slower than the fastest curve.
 
     bool estranged = false;
     bool town_is_split = false;

@@ -102,7 +102,7 @@ class ProvingTeller : Teller {
         return say(
             "It is likely far from its claim: the rule's fitted part puts that at {}%, from the pattern of its "
             "times and its neighbours'. That is an opinion, and no proof.",
-            proving_.far_percent);
+            proving_.far_percent.value());
       case Location::kUnknown:
         if (proving_.step == Step::kProved || finding_.status == Status::kRejected)
           return;  // Its place is not the cause.

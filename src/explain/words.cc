@@ -319,6 +319,8 @@ Words words_for(const Account& account) {
 }
 
 Words words_for_studied(const Account& account, bool has_claim) {
+  if (has_claim && account.testimonies.empty() && account.finding.reason == Reason::kTooFewWitnesses)
+    return {{"Unverified: no other host of the study timed it."}};
   Words words;
   narration::Narrator narrator(account, words);
   has_claim ? narrator.tell() : narrator.tell_place();

@@ -1,12 +1,29 @@
 #include "study/study_epoch.h"
 
 #include "base/quoted_text.h"
+#include "log/version5.h"
 #include "study/contradictions.h"
 #include "study/model_csv.h"
 #include "study/round_trips.h"
 #include "study/trusted.h"
 
 namespace driftway {
+namespace {
+
+constexpr RuleVersion kFirstFitted{5};
+
+// Trusted witnesses leave the fitted part nothing to decide. With no weights it also counts nothing, so a host may have
+// any number of partners.
+Rules proof_alone() {
+  static const auto kCredulous = [] {
+    auto weights = std::make_unique<rule5::Weights>();
+    weights->last.bias[0] = rule5::Weights::kLargest;
+    return weights;
+  }();
+  return fifth_rules(*kCredulous);
+}
+
+}  // namespace
 
 StudyEpoch::StudyEpoch(StudySources sources, Notice notice) : sources_(std::move(sources)), notice_(std::move(notice)) {
   if (!sources_.model.empty()) parameters_.model = read_model(sources_.model);
@@ -30,7 +47,7 @@ Digest StudyEpoch::name() const { return hash_of("study epoch", roster_.ids, ros
 
 void StudyEpoch::open(const StandingsById<Auditee>& standings, RuleVersion version) {
   version_ = version;
-  rules_ = RuleBook::released().versions.at(version.value - 1);
+  rules_ = !sources_.trusted.empty() ? proof_alone() : RuleBook::released().versions.at(version.value - 1);
   number_ = standings.next_epoch();
   subjects_ = standings.subjects_of(roster_);
   const bool has_trust = !sources_.trusted.empty();
@@ -42,12 +59,47 @@ void StudyEpoch::open(const StandingsById<Auditee>& standings, RuleVersion versi
   measurements_ =
       measurements_of(draw_.schedule, samples_, sources_.beacon ? Missing::kNoAnswer : Missing::kNotAsked, notice_);
   check_physics();
-  if (sources_.beacon) return;
-  if (!has_trust) {
+  if (!sources_.beacon && !has_trust) {
     fill_in_missing_directions(draw_.schedule, measurements_, notice_);
     tell_of_untimed();
   }
-  if (version >= RuleVersion{3}) find_contradicted();
+  for (std::uint32_t row = 0; !sources_.beacon && row < subjects_.size(); ++row)
+    subjects_[row].is_expected =
+        std::ranges::any_of(draw_.schedule.part_of(measurements_, {row}), &RoundTrip::answered);
+  if (measurements_.empty()) return;
+  choose_judged_part();
+  if (!sources_.beacon && version >= RuleVersion{3}) find_contradicted();
+}
+
+// The draw is the same in every study, so that the files alone decide the verdict.
+void StudyEpoch::choose_judged_part(std::span<const Pair> wanted) {
+  const auto draw = [&](std::span<const Auditee> hosts) {
+    return rules_.draw_schedule(parameters_, hosts, hash_of("any pairs", number_));
+  };
+  const bool is_whole = sources_.beacon || !sources_.trusted.empty() || version_ < kFirstFitted;
+  part_ = is_whole ? whole_of(subjects_, draw_, measurements_)
+                   : drawn_part_of(subjects_, draw_.schedule, measurements_, draw, wanted);
+}
+
+// Of all hosts. One that is not in the judged part keeps its standing.
+Assessment StudyEpoch::assess() const {
+  Assessment of_part = rules_.judge(parameters_, part_.subjects, part_.draw, part_.measurements, number_);
+  if (!of_part.complete) return {};
+  Assessment all{true, std::vector(subjects_.size(), Finding{.reason = Reason::kTooFewWitnesses})};
+  for (const Auditee& subject : subjects_)
+    all.standings.push_back({.witness = subject.standing.witness, .memory = subject.standing.memory});
+  for (std::size_t place = 0; const std::uint32_t row : part_.rows) {
+    all.findings[row] = std::move(of_part.findings[place]);
+    all.standings[row] = std::move(of_part.standings[place++]);
+  }
+  return all;
+}
+
+// What a study knows, and the rule does not.
+Finding StudyEpoch::amended(std::uint32_t row, Finding finding) const {
+  if (anycast_.contains(row)) return {};
+  if (contradicted_.contains(row)) return as_contradicted(finding);
+  return sources_.trusted.empty() ? finding : with_countries(std::move(finding));
 }
 
 // The rule places a host by a time that beats light only if both ends report it. So the rejected are made to.
@@ -56,18 +108,20 @@ void StudyEpoch::find_contradicted() {
   std::erase_if(pairs,
                 [&](Pair pair) { return is_made_up(pair.a) || pair.b >= has_claim_.size() || !has_claim_[pair.b]; });
   if (pairs.empty()) return;
-  const Assessment assessment = rules_.judge(parameters_, subjects_, draw_, measurements_, number_);
+  const Assessment assessment = assess();
   if (!assessment.complete) return;
-  for (const auto [witness, host] : contradictions_among(std::move(pairs), assessment.findings, has_claim_.size(),
-                                                         roster_, draw_.schedule, measurements_)) {
+  const std::vector<Pair> accusations = contradictions_among(std::move(pairs), assessment.findings, has_claim_.size(),
+                                                             roster_, draw_.schedule, measurements_);
+  for (const auto [witness, host] : accusations) {
     contradicted_.insert(host);
     for (const std::uint32_t accuser : {witness, is_made_up(witness + 1) ? witness + 1 : witness}) {
       const auto reply = entry_of(draw_.schedule, {host}, {accuser});
       if (!reply || measurements_[*reply].asked()) continue;
       measurements_[*reply] = measurements_[entry_of(draw_.schedule, {accuser}, {host}).value()];
-      made_up_replies_.push_back(*reply);
+      made_up_replies_.push_back({host, accuser});
     }
   }
+  if (!accusations.empty()) choose_judged_part(accusations);
 }
 
 bool StudyEpoch::is_made_up(std::uint32_t row) const {
@@ -111,18 +165,17 @@ std::vector<Finding> StudyEpoch::judge(StudyState& state) const {
   if (measurements_.empty()) {
     notice_(fmt::format("epoch {} is incomplete: no two relays of {} are paired. No relay loses its standing",
                         number_.value, sources_.roster.string()));
-  } else if (assessment = rules_.judge(parameters_, subjects_, draw_, measurements_, number_); !assessment.complete) {
+  } else if (assessment = assess(); !assessment.complete) {
     notice_(fmt::format(
         "epoch {} is incomplete: --rtts has {} of the {} scheduled round trips. No relay loses its standing",
         number_.value, std::ranges::count_if(measurements_, &RoundTrip::answered), measurements_.size()));
   }
-  for (const std::uint32_t host : contradicted_) {
-    assessment.findings[host] = as_contradicted(assessment.findings[host]);
-    assessment.standings[host] = {};
+  for (std::uint32_t row = 0; assessment.complete && row < has_claim_.size(); ++row) {
+    assessment.findings[row] = amended(row, std::move(assessment.findings[row]));
+    if (contradicted_.contains(row)) assessment.standings[row] = {};
   }
   state.record(name(), version_, roster_, assessment);
   if (!assessment.complete) return {};
-  for (const std::uint32_t host : anycast_) assessment.findings[host] = {};
   return std::move(assessment.findings);
 }
 
@@ -138,21 +191,31 @@ std::uint32_t StudyEpoch::row_of(const std::string& id) const {
 }
 
 Account StudyEpoch::account_of(const std::string& id) const {
-  const RelayIndex relay{row_of(id)};
+  const std::uint32_t row = row_of(id);
   if (measurements_.empty()) throw Error("epoch {} is incomplete: no two relays are paired", number_.value);
-  Measurements measured = measurements_;
-  for (const std::size_t entry : made_up_replies_) measured[entry] = {RoundTrip::kNotAsked};
+  const std::optional<RelayIndex> relay = part_.place_of(row);
+  if (!relay)
+    return {.relay = {.id = roster_.ids[row], .claim = roster_.claims[row]},
+            .finding = {.reason = Reason::kTooFewWitnesses}};
+  const Schedule& schedule = part_.draw.schedule;
+  Measurements measured = part_.measurements;
+  for (const auto [host, accuser] : made_up_replies_) {
+    if (const auto entry = entry_of(schedule, part_.place_of(host).value(), part_.place_of(accuser).value()))
+      measured[*entry] = {RoundTrip::kNotAsked};
+  }
   std::vector<Audited> hosts;
   Bitmap reported;
-  for (std::uint32_t row = 0; row < subjects_.size(); ++row) {
-    hosts.push_back({.id = roster_.ids[row], .claim = roster_.claims[row]});
-    if (std::ranges::any_of(draw_.schedule.part_of(measured, {row}), &RoundTrip::asked)) reported.add(row);
+  for (RelayIndex place; const std::uint32_t each : part_.rows) {
+    hosts.push_back({.id = roster_.ids[each], .claim = roster_.claims[each]});
+    if (std::ranges::any_of(schedule.part_of(measured, place), &RoundTrip::asked)) reported.add(place.value);
+    ++place.value;
   }
-  const Explainer explainer = rules_.explain(parameters_, subjects_, draw_, measurements_, number_);
-  Explanation seen = explainer(relay);
-  if (contradicted_.contains(relay.value)) seen.finding = as_contradicted(seen.finding);
-  if (anycast_.contains(relay.value)) seen.finding = {};
-  Account account = account_in({version_, parameters_.model, hosts, draw_.schedule, measured, reported}, relay, seen);
+  Explanation seen = rules_.explain(parameters_, part_.subjects, part_.draw, part_.measurements, number_)(*relay);
+  seen.finding = amended(row, seen.finding);
+  if (seen.proving && contradicted_.contains(row)) seen.proving->step = Explanation::Proving::Step::kBarred;
+  if (seen.proving && !sources_.trusted.empty()) seen.proving->far_percent.reset();
+  for (Explanation::Ballot& ballot : seen.ballots) ballot.stranger &= sources_.beacon.has_value();
+  Account account = account_in({version_, parameters_.model, hosts, schedule, measured, reported}, *relay, seen);
   std::map<std::string, std::size_t> places;  // A made-up neighbour has its witness's id, and is shown as one with it.
   for (const Testimony& each : std::exchange(account.testimonies, {})) {
     const auto [place, is_new] = places.try_emplace(each.partner.id, account.testimonies.size());

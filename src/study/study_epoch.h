@@ -5,6 +5,7 @@
 
 #include "explain/account.h"
 #include "log/rules.h"
+#include "study/drawn_part.h"
 #include "study/state.h"
 
 namespace driftway {
@@ -42,6 +43,9 @@ class StudyEpoch {
  private:
   std::uint32_t row_of(const std::string& id) const;
   bool is_made_up(std::uint32_t row) const;  // See trusted.h.
+  void choose_judged_part(std::span<const Pair> wanted = {});
+  Assessment assess() const;
+  Finding amended(std::uint32_t row, Finding finding) const;
   void check_physics();
   void find_contradicted();
   void tell_of_untimed() const;
@@ -58,9 +62,10 @@ class StudyEpoch {
   std::vector<Auditee> subjects_;
   Draw draw_;
   Measurements measurements_;
-  std::set<std::uint32_t> anycast_;           // See trusted.h.
-  std::set<std::uint32_t> contradicted_;      // Only without a beacon: see contradictions.h.
-  std::vector<std::size_t> made_up_replies_;  // Theirs, as entries of the measurements.
+  JudgedPart part_;
+  std::set<std::uint32_t> anycast_;       // See trusted.h.
+  std::set<std::uint32_t> contradicted_;  // Only without a beacon: see contradictions.h.
+  std::vector<Pair> made_up_replies_;     // Theirs.
 };
 
 }  // namespace driftway

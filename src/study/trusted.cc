@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/quoted_text.h"
+#include "frozen/locate/locate_land.h"
 #include "geo/sphere.h"
 #include "geo/zone_map.h"
 #include "study/contradictions.h"
@@ -13,7 +14,7 @@
 namespace driftway {
 namespace {
 
-constexpr Kilometres kMustHaveMetWithin{200};
+constexpr std::array kOtherPlaceKm{Kilometres{110}, Kilometres{450}};  // From and to.
 constexpr Kilometres kRemoteBeyond{600};
 constexpr std::size_t kUsualConflicts = 2;  // Other probes may be misplaced too.
 
@@ -53,22 +54,20 @@ void add_made_up_pair(std::uint32_t a, std::uint32_t b, Microseconds time, Trust
   study.samples.push_back({b, a, time});
 }
 
-// The rule suspects neighbours who avoid each other. So quick pairs join them, as few as will do.
-void introduce_neighbours(std::span<const StudyHost> hosts, const LatencyModel& model, TrustedStudy& study) {
+// The rule counts a witness as another place's only if its own town is proved from outside. So each gets such a pair.
+void vouch_for_towns(std::span<const StudyHost> hosts, const LatencyModel& model, TrustedStudy& study) {
   std::vector<std::pair<std::uint32_t, Point>> witnesses;
   for (const StudyHost& host : hosts) {
     if (host.witness_row) witnesses.emplace_back(*host.witness_row, point_at(host.trusted_place.value().position));
   }
-  const std::int64_t reach = chord_squared(kMustHaveMetWithin);
-  for (std::size_t next = 0, joined = 0; next < witnesses.size(); ++next) {
-    joined = std::max(joined, next + 1);
-    const auto [row, point] = witnesses[next];
-    for (std::size_t other = joined; other < witnesses.size(); ++other) {
-      const auto [other_row, other_point] = witnesses[other];
-      if (chord_squared(point, other_point) >= reach) continue;
-      add_made_up_pair(row, other_row, model.at(distance(point, other_point)).fastest, study);
-      std::swap(witnesses[other], witnesses[joined++]);
-    }
+  const std::array reach{chord_squared(kOtherPlaceKm[0]), chord_squared(kOtherPlaceKm[1])};
+  for (const auto& [row, point] : witnesses) {
+    const auto other = std::ranges::find_if(witnesses, [&](const auto& each) {
+      const std::int64_t apart = chord_squared(point, each.second);
+      return apart > reach[0] && apart < reach[1];
+    });
+    if (other == witnesses.end()) continue;
+    add_made_up_pair(row, other->first + 1, model.at(distance(point, other->second)).fastest, study);
   }
 }
 
@@ -142,6 +141,19 @@ std::vector<bool> find_hosts_with_a_lone_witness(std::span<const StudyHost> host
 
 }  // namespace
 
+Finding with_countries(Finding finding) {
+  if (finding.status != Status::kVerified || !finding.countries.empty() || !finding.estimate) return finding;
+  const Point centre = point_at(finding.estimate->position);
+  const Kilometres radius{finding.estimate->radius_km};
+  const Land& land = Land::for_search(radius);
+  std::set<Country> countries;
+  const auto add = [&](const Land::Patch& patch) { countries.insert(patch.countries.begin(), patch.countries.end()); };
+  for (const Land::Patch& patch : land.touching(centre, radius)) add(patch);
+  for (const Land::Patch* patch : land.outskirts_touching(centre, radius)) add(*patch);
+  finding.countries.assign(countries.begin(), countries.end());
+  return finding;
+}
+
 TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& targets,
                                 std::span<const std::filesystem::path> round_trips, const LatencyModel& model,
                                 const Notice& notice) {
@@ -204,7 +216,7 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
       study.samples.push_back({witness + 1, hosts[to].row, time});
     }
   }
-  introduce_neighbours(hosts, model, study);
+  vouch_for_towns(hosts, model, study);
   return study;
 }
 

@@ -27,8 +27,8 @@ constexpr const char* kHostileId = "z/../<b>&=?#%20+\"";
 // Relays in Frankfurt, and some special ones, which sort last.
 enum Special : std::uint8_t { kLiar = 30, kMisplaced, kOffline, kMute, kLonely, kHostile, kRelays };
 
-Genesis made_up_genesis() {
-  Genesis genesis = testing::small_genesis(kRelays, 4);
+Genesis made_up_genesis(RuleVersion rules) {
+  Genesis genesis = testing::small_genesis(kRelays, 4, rules);
   const auto described = [&](Special relay) -> Description& { return genesis.founders[relay].entry.description; };
   described(kMisplaced).claim.country = {{'I', 'S'}};
   described(kLonely).claim = {{{'N', 'Z'}}, {-368, 1748}};
@@ -42,7 +42,7 @@ Genesis made_up_genesis() {
 
 class ExplainTest : public ::testing::Test {
  protected:
-  ExplainTest() {
+  explicit ExplainTest(RuleVersion rules = kNewestRules) : chain(made_up_genesis(rules)) {
     view.caught_up = true;
     close();
     close();
@@ -83,7 +83,7 @@ class ExplainTest : public ::testing::Test {
   }
   Json explain(Special relay) { return explain(testing::description_of(relay).id); }
 
-  testing::Chain chain{made_up_genesis()};
+  testing::Chain chain;
   std::uint32_t passed_over = kRelays;  // Nobody asks it.
   SetClock clock;
   NodeView view;
@@ -91,7 +91,18 @@ class ExplainTest : public ::testing::Test {
   Api local{sources, Audience::kLocal};
 };
 
-TEST_F(ExplainTest, EveryAccountAddsUpToTheSealedFinding) {
+class ExplainFourthTest : public ExplainTest {
+ protected:
+  ExplainFourthTest() : ExplainTest({4}) {}
+};
+
+class ExplainBothTest : public ExplainTest, public ::testing::WithParamInterface<std::uint16_t> {
+ protected:
+  ExplainBothTest() : ExplainTest({GetParam()}) {}
+};
+INSTANTIATE_TEST_SUITE_P(Rules, ExplainBothTest, ::testing::Values(4, kNewestRules.value));
+
+TEST_P(ExplainBothTest, EveryAccountAddsUpToTheSealedFinding) {
   const Json verdict = Json::parse(*local.answer({.target = "/v1/epochs/latest/verdict.json"}).body);
   ASSERT_EQ(verdict["relays"].size(), kRelays);
   for (const Json& row : verdict["relays"]) {
@@ -131,7 +142,7 @@ TEST(Offers, AreThoseOfTheTableThatClientsDownload) {
               HasSubstr("across a border"));
 }
 
-TEST_F(ExplainTest, AVerifiedRelayHasItsWitnessesAndNothingToDo) {
+TEST_P(ExplainBothTest, AVerifiedRelayHasItsWitnessesAndNothingToDo) {
   const Json explanation = explain(kHostileId);
   EXPECT_EQ(explanation["id"], kHostileId);
   EXPECT_THAT(explanation["summary"][0].dump(), HasSubstr("Verified"));
@@ -150,7 +161,7 @@ TEST_F(ExplainTest, AVerifiedRelayHasItsWitnessesAndNothingToDo) {
   }
 }
 
-TEST_F(ExplainTest, PartnersThatReportedWithoutAskingAreNamedAsTheCause) {
+TEST_P(ExplainBothTest, PartnersThatReportedWithoutAskingAreNamedAsTheCause) {
   for (int tries = 0; !entry_of(chain.context->schedule, {kHostile}, {kMute}); ++tries) {
     ASSERT_LT(tries, 20) << "the relay without a report is never its partner";
     close();
@@ -163,7 +174,14 @@ TEST_F(ExplainTest, PartnersThatReportedWithoutAskingAreNamedAsTheCause) {
   EXPECT_EQ(explanation["witnesses"][0]["vote"], "not asked");
 }
 
-TEST_F(ExplainTest, ALiarIsToldWhoContradictsItAndWhichPlacesRemain) {
+TEST_F(ExplainTest, ALiarIsToldWhoFoundItTooSlow) {
+  const Json explanation = explain(kLiar);
+  EXPECT_EQ(explanation["proving"]["step"], "too-slow");
+  EXPECT_THAT(explanation["summary"].dump(), ::testing::ContainsRegex("too slow: ..relay-[0-9]+.. at 0 km got 10"));
+  EXPECT_EQ(explanation["witnesses"][0]["vote"], "against");
+}
+
+TEST_F(ExplainFourthTest, ALiarIsToldWhoContradictsItAndWhichPlacesRemain) {
   const Json explanation = explain(kLiar);
   EXPECT_EQ(explanation["finding"]["reason"], "inconclusive");
   EXPECT_THAT(explanation["summary"].dump(), HasSubstr("The weightiest witness against it"));
@@ -176,7 +194,7 @@ TEST_F(ExplainTest, ALiarIsToldWhoContradictsItAndWhichPlacesRemain) {
   EXPECT_THAT(open, Contains("1800 km west (no town near)"));
 }
 
-TEST_F(ExplainTest, EachTroubleGetsItsOwnAdvice) {
+TEST_P(ExplainBothTest, EachTroubleGetsItsOwnAdvice) {
   EXPECT_THAT(explain(kMisplaced)["summary"][0].dump(),
               HasSubstr("not in Iceland or at its border. The nearest town is in Germany"));
   EXPECT_THAT(explain(kOffline)["advice"].dump(), HasSubstr("UDP"));
@@ -395,7 +413,7 @@ TEST(AccountWords, NothingIsSaidThatTheEpochDidNotShow) {
   EXPECT_THAT(words_for(account).summary, Not(Contains(HasSubstr("1000 km"))));
 }
 
-TEST_F(ExplainTest, AnAnchorGroupHasNoPercentages) {
+TEST_F(ExplainFourthTest, AnAnchorGroupHasNoPercentages) {
   const Json group = explain(kHostileId)["group"];
   EXPECT_EQ(group["anchor"], true);
   EXPECT_TRUE(group["late"].is_null() && group["proof"].is_null());
@@ -403,10 +421,11 @@ TEST_F(ExplainTest, AnAnchorGroupHasNoPercentages) {
 
 TEST_F(ExplainTest, AnEpochIsExplainedByItsOwnRules) {
   RuleBook book = RuleBook::released();
-  book.versions.back().explain = [](const auto&... epoch) -> Explainer {
-    return [released = explain_assessment(epoch...)](RelayIndex relay) {
+  book.versions.back().explain = [explain = book.versions.back().explain](const auto&... epoch) -> Explainer {
+    return [released = explain(epoch...)](RelayIndex relay) {
       Explanation seen = released(relay);
       seen.group = {.members = 77, .dissenters = {{kHostile}}};
+      seen.proving.reset();
       return seen;
     };
   };

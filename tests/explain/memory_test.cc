@@ -1,4 +1,4 @@
-// The findings that version 3 of the rule brought, from reports to words, in a network of twenty cities.
+// The findings that the rule's memory brings, from reports to words, in a network of twenty cities.
 #include <gmock/gmock.h>
 
 #include "explain/epoch_accounts.h"
@@ -14,6 +14,7 @@ using ::testing::ContainsRegex;
 using ::testing::HasSubstr;
 using ::testing::Not;
 
+constexpr RuleVersion kFourth{4};
 constexpr std::uint32_t kEach = 20;
 constexpr std::uint32_t kExtra = kEach * kCities.size();  // The first relay that a test adds.
 constexpr std::uint32_t kInMadrid = 2 * kEach;
@@ -23,9 +24,9 @@ class Cities {
  public:
   using Delay = std::function<int(std::uint32_t from, std::uint32_t to)>;  // In ms.
 
-  explicit Cities(std::uint32_t extra = 0, const Claim& claim = kFrankfurt, bool are_founders = true)
+  explicit Cities(RuleVersion rules, std::uint32_t extra = 0, const Claim& claim = kFrankfurt, bool are_founders = true)
       : chain_([&] {
-          Genesis genesis = testing::small_genesis(kExtra + extra, 4);
+          Genesis genesis = testing::small_genesis(kExtra + extra, 4, rules);
           for (std::uint32_t relay = 0; relay < kExtra + extra; ++relay) {
             genesis.founders[relay].entry.description.claim = relay < kExtra ? kCities.at(relay / kEach) : claim;
             if (relay >= kExtra && !are_founders) genesis.founders[relay].standing = {};
@@ -71,7 +72,7 @@ class Cities {
 };
 
 TEST(MemoryWords, ARelayThatBecomesSlowIsToldByHowMuchAndIsNotAccused) {
-  Cities cities;
+  Cities cities(kFourth);
   cities.close();
   EXPECT_THAT(cities.words_on(kInMadrid), Not(HasSubstr("moved")));
   cities.close([](std::uint32_t from, std::uint32_t to) { return from == kInMadrid || to == kInMadrid ? 60 : 0; });
@@ -79,7 +80,7 @@ TEST(MemoryWords, ARelayThatBecomesSlowIsToldByHowMuchAndIsNotAccused) {
 }
 
 TEST(MemoryWords, ACountryBehindASlowCableIsToldThatItIsNotHeldAgainstIt) {
-  Cities cities;
+  Cities cities(kFourth);
   cities.close();
   const auto is_dutch = [](std::uint32_t relay) { return relay / kEach == kInAmsterdam / kEach; };
   cities.close([&](std::uint32_t from, std::uint32_t to) { return is_dutch(from) != is_dutch(to) ? 90 : 0; });
@@ -87,39 +88,49 @@ TEST(MemoryWords, ACountryBehindASlowCableIsToldThatItIsNotHeldAgainstIt) {
 }
 
 TEST(MemoryWords, ANewcomerIsToldHowFarItsProbationHasCome) {
-  Cities cities(1, kMadrid, false);
-  cities.close();
-  cities.close();
-  EXPECT_THAT(cities.words_on(kExtra), ContainsRegex("^Verified.*not a witness.*and it has 2\\."));
+  for (const RuleVersion rules : {kFourth, kNewestRules}) {
+    Cities cities(rules, 1, kMadrid, false);
+    cities.close();
+    cities.close();
+    EXPECT_THAT(cities.words_on(kExtra), ContainsRegex("^Verified.*not a witness.*and it has 2\\."));
+  }
 }
 
 TEST(MemoryWords, AnswersThatBeatLightAreNamedWhateverTheRelayReports) {
-  constexpr std::uint32_t kLiars = 30;
-  Cities cities(kLiars, kJohannesburg);
-  std::fill_n(cities.sites.begin() + kExtra, kLiars, kFrankfurt.position);
-  cities.close([](std::uint32_t from, std::uint32_t to) { return from >= kExtra && to < kExtra ? 170 : 0; });
-  std::string all;
-  for (std::uint32_t liar = kExtra; liar < kExtra + kLiars; ++liar) {
-    const std::string words = cities.words_on(liar);
-    EXPECT_THAT(words, ContainsRegex("^(Rejected|Unverified): it answers [0-9]+ of its witnesses faster than light"));
-    all += words;
+  for (const RuleVersion rules : {kFourth, kNewestRules}) {
+    constexpr std::uint32_t kLiars = 30;
+    Cities cities(rules, kLiars, kJohannesburg);
+    std::fill_n(cities.sites.begin() + kExtra, kLiars, kFrankfurt.position);
+    cities.close([](std::uint32_t from, std::uint32_t to) { return from >= kExtra && to < kExtra ? 170 : 0; });
+    std::string all;
+    for (std::uint32_t liar = kExtra; liar < kExtra + kLiars; ++liar) {
+      const std::string words = cities.words_on(liar);
+      if (rules != kFourth && !words.starts_with("Rejected")) {  // The weights decide what these get.
+        EXPECT_THAT(words, ContainsRegex("faster than light|Answers that beat light"));
+        continue;
+      }
+      EXPECT_THAT(words, ContainsRegex("^(Rejected|Unverified): it answers [0-9]+ of its witnesses faster than light"));
+      all += words;
+    }
+    EXPECT_THAT(all, HasSubstr("of them were drawn at random from the whole network"));
   }
-  EXPECT_THAT(all, HasSubstr("of them were drawn at random from the whole network"));
 }
 
 TEST(MemoryWords, NoCableIsBlamedForMoversWhoBeatLight) {
-  constexpr std::uint32_t kMovers = 30;
-  Cities cities(kMovers, kJohannesburg);
-  cities.close();
-  std::fill_n(cities.sites.begin() + kExtra, kMovers, kFrankfurt.position);
-  cities.close();
-  EXPECT_THAT(cities.words_on(kExtra), HasSubstr("witnesses faster than light"));
-  EXPECT_THAT(cities.words_on(kExtra), Not(HasSubstr("cut cable")));
+  for (const RuleVersion rules : {kFourth, kNewestRules}) {
+    constexpr std::uint32_t kMovers = 30;
+    Cities cities(rules, kMovers, kJohannesburg);
+    cities.close();
+    std::fill_n(cities.sites.begin() + kExtra, kMovers, kFrankfurt.position);
+    cities.close();
+    EXPECT_THAT(cities.words_on(kExtra), HasSubstr("witnesses faster than light"));
+    EXPECT_THAT(cities.words_on(kExtra), Not(HasSubstr("cut cable")));
+  }
 }
 
 TEST(MemoryWords, ARefusedGroupIsToldWhoDisputesIt) {
   constexpr std::uint32_t kLiars = 30;
-  Cities cities(kLiars, kMadrid);
+  Cities cities(kFourth, kLiars, kMadrid);
   cities.close([](std::uint32_t from, std::uint32_t to) { return (from >= kExtra) != (to >= kExtra) ? 40 : 0; });
   EXPECT_THAT(cities.words_on(kExtra),
               ContainsRegex("contested.*both to be there: \"" + testing::description_of(kInMadrid).id +
@@ -128,7 +139,7 @@ TEST(MemoryWords, ARefusedGroupIsToldWhoDisputesIt) {
 
 TEST(MemoryWords, AnEscortedNewcomerIsToldWhoObjects) {
   constexpr std::uint32_t kLiars = 10;
-  Cities cities(kLiars, kMadrid, false);
+  Cities cities(kFourth, kLiars, kMadrid, false);
   cities.close();
   const auto colludes = [](std::uint32_t relay) {
     return relay >= kExtra || (relay >= kInMadrid + 6 && relay < kInMadrid + kEach);
@@ -141,7 +152,7 @@ TEST(MemoryWords, AnEscortedNewcomerIsToldWhoObjects) {
 }
 
 TEST(MemoryWords, AProvenRelayIsToldOfItsJury) {
-  Cities cities(400);
+  Cities cities(kFourth, 400);
   cities.close();
   EXPECT_THAT(cities.words_on(kExtra) + cities.words_on(kExtra + 1),
               ContainsRegex("is proven. Of its [1-9][0-9] jurors"));

@@ -110,23 +110,25 @@ awk -F, 'NR == 1 || $2 != "IS-1" || ($1 ~ /^GB/ && !seen++)' rtts.csv >own-word.
 "$audit" judge --any-pairs --roster roster.csv --rtts own-word.csv 2>message >own.csv
 [[ $(grep -c "one way only" message) == 0 && $(grep -c ^IS-1,verified own.csv) == 0 ]]
 
-# A study goes on to version 4 with its standing, and then keeps that version.
+# A study goes on to the newest version with its standing, and then keeps that version.
 epoch() {
   "$audit" schedule --roster "$1" --beacon "$beacon" --state third "${@:2}" | measure >third.csv
   "$audit" judge --roster "$1" --beacon "$beacon" --state third --rtts third.csv "${@:2}" 2>message >verdict.csv
 }
 epoch roster.csv --rules 2
+epoch roster.csv --rules 4
+grep -q "keep their standing" message
 epoch roster.csv
 grep -q "keep their standing" message
 epoch roster.csv
 (($(grep -cE ',verified,.*,1,[0-9]+,[0-9]+,[a-z-]+$' verdict.csv) >= 285))
 grep -qE "^'=liar,(rejected|unverified)," verdict.csv
-refuses "gone on to version 4" schedule --roster roster.csv --beacon "$beacon" --state third --rules 2
+refuses "gone on to version 5" schedule --roster roster.csv --beacon "$beacon" --state third --rules 2
 
-# Where most of the roster is near, claims are proven.
+# Where most of the roster is near, version 4 calls claims proven.
 for number in {31..700}; do echo "DE-$number,DE,50.1,8.7"; done | tee -a truth.csv | cat honest.csv - >crowded.csv
 rm -r third
-epoch crowded.csv
+epoch crowded.csv --rules 4
 (($(grep -c '^DE-.*,proven$' verdict.csv) >= 600))
 [[ $(grep -c '^IS-.*,proven$' verdict.csv) == 0 ]]
 
