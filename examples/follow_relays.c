@@ -21,6 +21,9 @@ static void print_choice(driftway_follower* follower, const char* countries) {
   } else {
     printf("epoch %u: %zu relays\n", snapshot->summary.epoch, choice->count);
     driftway_visit_choice(choice, 0, choice->count, print_relay, NULL);
+    const driftway_relay* picked = driftway_pick_relay(choice); /* By weight, so one machine counts once. */
+    if (picked) fprintf(stderr, "picked %s\n", picked->id);
+    driftway_relay_free(picked);
   }
   fflush(stdout);
   driftway_choice_free(choice);

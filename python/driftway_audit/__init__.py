@@ -2,7 +2,7 @@
 
     with Follower("checkpoint.bin") as follower:
         follower.wait()
-        relays = follower.snapshot().choose(country=["IS", "CH"], not_in="@five-eyes")
+        relay = follower.snapshot().choose(country=["IS", "CH"], not_in="@five-eyes").pick()
 
 Every check and every choice is the C library's. This package only converts values.
 """
@@ -16,7 +16,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from typing import Any, Literal, TypeVar, overload
 
 from . import _library
@@ -64,7 +64,7 @@ class Router:
 
 @dataclass(frozen=True, slots=True)
 class Relay:
-    """One row of the verdict. The last four are None without `diagnostics`."""
+    """One row of the verdict. Its score and estimated position are None without `diagnostics`."""
 
     id: str
     addresses: tuple[str, ...]
@@ -81,6 +81,7 @@ class Relay:
     latitude: float | None
     longitude: float | None
     radius_km: float | None
+    weight: float = 1.0  # The chosen relays of one IPv4 /24 or IPv6 /48 have at most 1 in all.
 
 
 class _Owner:
@@ -97,16 +98,27 @@ class Choice(_Owner, Sequence[Relay]):
     """The relays that passed a filter, in the order of their ids. It is never empty."""
 
     account: str  # What each filter removed, in words.
+    expired_for: timedelta  # When it was chosen. Always zero without `allow_expired`.
+    restarted_at_epoch: int | None  # The first after the last restart of the network that the follower has seen.
 
     def __init__(self, handle: "ctypes._Pointer[_library.Choice]") -> None:
         self._handle = _freed_with(self, _library.choice_free, handle)
         self.account = handle.contents.account.decode()
+        self.expired_for = timedelta(seconds=handle.contents.expired_for)
+        restarted = handle.contents.restarted_at_epoch
+        self.restarted_at_epoch = None if restarted < 0 else restarted
+
+    def pick(self, entropy: bytes | None = None) -> Relay:
+        """One relay, drawn by weight, so that many on one machine count as one. Only tests give the 32 random bytes."""
+        if entropy is not None and len(entropy) != _library.ENTROPY_BYTES:
+            raise DriftwayError(Code.BAD_ARGUMENT, f"the entropy must be {_library.ENTROPY_BYTES} bytes")
+        return self._at(_library.pick(self._handle, entropy or os.urandom(_library.ENTROPY_BYTES)))
 
     def __len__(self) -> int:
         return int(self._handle.contents.count)
 
     def __iter__(self) -> Iterator[Relay]:
-        return iter(self._visit(0, len(self)))
+        return map(self._at, range(len(self)))
 
     @overload
     def __getitem__(self, index: int) -> Relay: ...
@@ -114,15 +126,16 @@ class Choice(_Owner, Sequence[Relay]):
     def __getitem__(self, index: slice) -> list[Relay]: ...
     def __getitem__(self, index: int | slice) -> Relay | list[Relay]:
         places = range(len(self))[index]
-        return [self[place] for place in places] if isinstance(places, range) else self._visit(places, 1)[0]
+        return [self[place] for place in places] if isinstance(places, range) else self._at(places)
 
-    def _visit(self, first: int, count: int) -> list[Relay]:
-        relays: list[Relay] = []
-        visit = _library.Visit(lambda _, relay: relays.append(_relay_of(relay.contents)))
-        _check(_library.visit_choice(self._handle, first, count, visit, None))
-        if len(relays) != count:  # ctypes swallows an exception in a callback, such as Ctrl-C's.
-            raise DriftwayError(Code.CANCELLED, "it was interrupted")
-        return relays
+    def _at(self, place: int) -> Relay:
+        relay = _library.relay_at(self._handle, place)
+        if not relay:
+            raise DriftwayError(Code.OUT_OF_MEMORY, "out of memory")
+        try:
+            return _relay_of(relay.contents)
+        finally:
+            _library.relay_free(relay)
 
 
 class Snapshot(_Owner):
@@ -200,6 +213,7 @@ class Follower(_Owner):
         ca_file: str | os.PathLike[str] | None = None,
         timeout: int | None = None,
         diagnostics: bool = False,
+        allow_expired: int | None = None,
     ) -> None:
         # An empty list goes on as an empty value, which is refused: it must not come to mean any mirror at all.
         named = [] if sources is None else [sources] if isinstance(sources, str) else list(sources) or [""]
@@ -212,6 +226,7 @@ class Follower(_Owner):
             ("ca_file", ca_file),
             ("timeout", timeout),
             ("diagnostics", diagnostics),
+            ("allow_expired", allow_expired),
         )
         handle = ctypes.c_void_p()
         _check(_library.follow(settings, len(settings), None, None, ctypes.byref(handle)))
@@ -297,6 +312,7 @@ def _router_of(router: _library.Router) -> Router | None:
 
 def _relay_of(relay: _library.Relay) -> Relay:
     since, estimates = relay.verified_since_epoch, (relay.score, relay.latitude, relay.longitude, relay.radius_km)
+    score, latitude, longitude, radius_km = (None if math.isnan(each) else each for each in estimates)
     return Relay(
         relay.id.decode(),
         tuple(relay.addresses.decode().split()),
@@ -309,5 +325,9 @@ def _relay_of(relay: _library.Relay) -> Relay:
         relay.within_km,
         relay.basis.decode(),
         _router_of(relay.router),
-        *[None if math.isnan(each) else each for each in estimates],
+        score,
+        latitude,
+        longitude,
+        radius_km,
+        relay.weight,
     )

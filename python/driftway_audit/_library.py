@@ -22,6 +22,7 @@ class Relay(ctypes.Structure):
         ("within_km", c_uint16),
         ("basis", c_char_p),
         ("router", Router),
+        *((name, c_double) for name in ("weight", "claimed_latitude", "claimed_longitude")),
     ]
 
 
@@ -40,10 +41,15 @@ class Snapshot(ctypes.Structure):
 
 
 class Choice(ctypes.Structure):
-    _fields_ = [("count", c_size_t), ("account", c_char_p)]
+    _fields_ = [
+        ("count", c_size_t),
+        ("account", c_char_p),
+        ("summary", Summary),
+        *((name, c_int64) for name in ("successor_due", "expired_for", "restarted_at_epoch")),
+    ]
 
 
-Visit = ctypes.CFUNCTYPE(None, c_void_p, POINTER(Relay))
+ENTROPY_BYTES = 32
 
 _loaded = ctypes.CDLL(str(Path(__file__).with_name("libdriftway-audit.so")))
 
@@ -64,4 +70,6 @@ take_snapshot = _function("take_snapshot", c_int, c_void_p, POINTER(POINTER(Snap
 snapshot_free = _function("snapshot_free", None, POINTER(Snapshot))
 choose = _function("choose", c_int, POINTER(Snapshot), POINTER(Setting), c_size_t, POINTER(POINTER(Choice)))
 choice_free = _function("choice_free", None, POINTER(Choice))
-visit_choice = _function("visit_choice", c_int, POINTER(Choice), c_size_t, c_size_t, Visit, c_void_p)
+pick = _function("pick", c_size_t, POINTER(Choice), c_char_p)
+relay_at = _function("relay_at", POINTER(Relay), POINTER(Choice), c_size_t)
+relay_free = _function("relay_free", None, POINTER(Relay))

@@ -15,8 +15,6 @@ namespace driftway::client {
 // its statement, which is a hundredth of a refresh.
 enum class Approach : std::uint8_t { kDirect, kStatementFirst };
 
-inline constexpr std::chrono::hours kLongestGrace{24};  // For which a user may go on with an expired verdict.
-
 // A checked verdict. It never changes, so threads may share it.
 struct Snapshot {
   Verdict verdict;

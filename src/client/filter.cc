@@ -108,6 +108,11 @@ bool flag_value(std::string_view text) {
   return text == "1";
 }
 
+std::chrono::hours grace_value(std::string_view text) {
+  constexpr std::uint32_t kLongestGraceHours = 24;
+  return std::chrono::hours{number_value(text, 0, kLongestGraceHours)};
+}
+
 void Filter::set(std::string_view name, std::string_view text, const Groups& groups) {
   if (name == "country" || name == "not_in") {
     std::vector<Country>& list = name == "country" ? claimed : excluded;

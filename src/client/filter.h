@@ -27,7 +27,8 @@ struct Filter {
 
 // The value of a setting. Each throws Invalid.
 std::uint32_t number_value(std::string_view text, std::uint32_t least, std::uint32_t most);
-bool flag_value(std::string_view text);  // "1" or "0".
+bool flag_value(std::string_view text);                 // "1" or "0".
+std::chrono::hours grace_value(std::string_view text);  // For how long to go on with an expired verdict.
 
 using Settings = std::vector<std::pair<std::string, std::string>>;  // By name, as the C library takes them.
 

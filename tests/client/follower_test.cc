@@ -91,6 +91,29 @@ TEST_F(FollowerTest, RefreshesByItselfAndKeepsItsVerdictThroughAFailure) {
   EXPECT_EQ(first->verdict.epoch, Epoch{6});
 }
 
+TEST_F(FollowerTest, GoesOnWithAnExpiredVerdictOnlyIfAllowedAndTellsOfBothItsEnds) {
+  const WallTime expiry = chain.archive.load<Seal>(Table::kSeal, {6})->statement.valid_until;
+  clock.wall = expiry + 1min;
+  EXPECT_EQ(failure_of([&] { client::Session(options, clock).refresh(); }), Cause::kNoVerdict);
+  client::SessionOptions lenient = options;
+  lenient.grace = 24h;
+  EXPECT_EQ(client::Session(lenient, clock).refresh()->expired_for(clock.wall), 60s);
+  EXPECT_EQ(failure_of([&] { client::Session(options, clock).refresh(); }), Cause::kExpired);  // From the same state.
+  served = 5;
+  EXPECT_EQ(client::Session(lenient, clock).refresh()->verdict.epoch, Epoch{6});
+
+  served = kHangs;
+  clock.wall = expiry;
+  Follower follower(lenient, clock);
+  hanging.acquire();
+  clock.wall = expiry + 24h;
+  const std::uint64_t seen = follower.wait(0, kForever);
+  EXPECT_EQ(follower.snapshot()->expired_for(clock.wall), 24h);
+  clock.wall = expiry + 24h + 1ms;
+  follower.wait(seen, kForever);
+  EXPECT_EQ(failure_of([&] { follower.snapshot(); }), Cause::kExpired);
+}
+
 TEST_F(FollowerTest, DuringAHungRefreshGivesItsVerdictTellsOfItsExpiryAndCanBeCancelled) {
   client::Session(options, clock).refresh();
   served = kHangs;

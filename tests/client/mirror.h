@@ -16,6 +16,11 @@ struct Mirror {
     update = client::Bundle::load(archive, epoch, epoch - 1).value();
     verdict = archive.get({Table::kVerdict, epoch}).value();
     handovers = load_handovers(chain.network->genesis, archive, {}, chain.context->epoch());
+    gaps = Gaps::of(archive);
+    for (const Gap& gap : gaps.all) {
+      restarts[std::to_string(gap.proven_under.value)] =
+          archive.load<RestartProof>(Table::kRestart, gap.proven_under).value();
+    }
     if (!bundle.seal.statement.complete) return;
     client::TableLedger ledger;
     while (!ledger.is_at(epoch)) ledger.advance(archive, epoch);
@@ -37,6 +42,8 @@ struct Mirror {
       if (path.ends_with("/statement")) return encode(bundle.seal.statement);
       return encode(refresh_files.at(path.substr(path.rfind('/') + 1)));
     }
+    if (path == "/v1/restarts/index") return encode(gaps);
+    if (path.starts_with("/v1/restarts/")) return encode(restarts.at(path.substr(path.rfind('/') + 1)));
     if (path.ends_with("/verdict")) return verdict;
     if (path.ends_with("/bundle")) return encode(bundle);
     if (path.ends_with("/handover")) {
@@ -49,6 +56,8 @@ struct Mirror {
   std::map<std::string, client::RefreshFile> refresh_files;  // By step.
   client::Bundle bundle;
   client::Bundle update;
+  Gaps gaps;
+  std::map<std::string, RestartProof> restarts;  // By the number in their path.
   Bytes verdict;
   std::vector<Handover> handovers;
   std::optional<std::vector<Handover>> last_handover;

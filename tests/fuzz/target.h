@@ -22,6 +22,7 @@ using Targets = std::vector<Target>;
 
 void add_peer_targets(Targets& targets);
 void add_log_targets(Targets& targets);
+void add_client_targets(Targets& targets);
 void add_wire_targets(Targets& targets);
 void add_file_targets(Targets& targets);
 void add_format1_targets(Targets& targets);

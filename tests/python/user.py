@@ -7,7 +7,6 @@ fast exits with a bandwidth of 10 or more.
 import copy
 import json
 import os
-import random
 import sys
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -42,7 +41,7 @@ class User(unittest.TestCase):
             self.assertEqual([relay.id for relay in choice], IDS)
         self.assertEqual([choice[-1].id, *(relay.id for relay in choice[:2])], [IDS[-1], *IDS[:2]])
         self.assertIn("by not_in", choice.account)
-        relay = random.choice(choice)
+        relay = choice.pick()
         self.assertEqual((relay.status, len(relay.addresses), relay.score), ("verified", 1, None))
         self.assertIsNotNone(self.snapshot(diagnostics=True).choose()[0].score)
 

@@ -15,3 +15,5 @@ add_test(NAME Vectors.OfVersion5AreReproduced
 
 # For as long as version 5 is not released.
 add_custom_target(refresh_vectors COMMAND version5_vectors 4 > ${CMAKE_CURRENT_SOURCE_DIR}/version5.txt)
+
+add_subdirectory(client)

@@ -35,7 +35,7 @@ void ClientSettings::set(std::string_view name, std::string_view value) {
   } else if (name == "timeout") {
     patience = Seconds{client::number_value(value, 1, kLongestSourcePatience.count())};
   } else if (name == "allow_expired") {
-    grace = std::chrono::hours{client::number_value(value, 0, client::kLongestGrace.count())};
+    grace = client::grace_value(value);
   } else {
     throw Invalid("there is no such setting");
   }

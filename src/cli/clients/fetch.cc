@@ -118,6 +118,7 @@ std::string name_own_streams(FetchOptions& options) {
 
 void run_fetch(FetchOptions options) {
   ListOptions& list = options.list;
+  list.allows_expired = options.session.grace != Milliseconds{};
   if (list.is_torrc() && list.hop.empty()) list.hop = "exit";
   const std::string own_user = name_own_streams(options);
   connect_session(options.session, options.http);
@@ -236,6 +237,17 @@ void add_fetch_command(CLI::App& program) {
       ->excludes("--state");
   add_http_options(fetch, options->http);
   fetch.add_flag("--diagnostics", session.diagnostics, "Download the full verdict too, with scores and positions");
+  const auto allow_expired = [&session](const std::string& text) {
+    try {
+      session.grace = client::grace_value(text);
+    } catch (const Invalid& cause) {
+      throw CLI::ValidationError("--allow-expired", cause.what());
+    }
+  };
+  fetch
+      .add_option_function<std::string>("--allow-expired", allow_expired,
+                                        "Go on with an expired verdict for so long, up to 24, if there is no later one")
+      ->type_name("HOURS");
   add_filter_options(fetch, options->list);
   add_tor_options(fetch, options->list);
   fetch.add_option("--control", options->control, "Tor's control port or socket, by which --follow gives it the list")

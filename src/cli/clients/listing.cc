@@ -57,58 +57,85 @@ void tell_countries(const Verdict& whole, const client::Choice& choice, const Ve
   if (!unclaimed.empty()) tell("no relay claims {}", fmt::join(unclaimed, ", "));
 }
 
-// The columns that follow the verdict's own, for one row.
-std::vector<std::pair<std::string, std::string>> more_cells(const TorRouter* router, std::string_view expiry) {
-  std::vector<std::pair<std::string, std::string>> cells;
-  if (router != nullptr) {
-    cells = {{"fingerprint", router->fingerprint},
-             {"nickname", router->nickname},
-             {"flags", fmt::to_string(fmt::join(router->flags, " "))},
-             {"bandwidth", std::to_string(router->bandwidth)}};
+// What a list has beyond the verdict's own fields.
+struct Extras {
+  Routers routers;  // Empty without a consensus. This and the next are by row.
+  std::vector<double> weights;
+  WallTime valid_until;
+  std::optional<Seconds> expired_for;  // If the user allows that.
+
+  Json of_list(bool states_expiry) const {
+    Json fields = Json::object();
+    if (states_expiry) fields["valid_until"] = utc_text(valid_until);
+    if (expired_for) fields["expired_for_s"] = expired_for->count();
+    return fields;
   }
-  if (!expiry.empty()) cells.emplace_back("valid_until", expiry);
-  return cells;
+
+  Json of_router(std::size_t row) const {
+    if (routers.empty()) return Json::object();
+    const TorRouter& router = *routers[row];
+    return {{"fingerprint", router.fingerprint},
+            {"nickname", router.nickname},
+            {"flags", router.flags},
+            {"bandwidth", router.bandwidth}};
+  }
+};
+
+std::string cell_of(const Json& value) {
+  if (value.is_array()) return fmt::to_string(fmt::join(value.get<std::vector<std::string>>(), " "));
+  return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
 // An id has no line break, so each row is one line.
-std::string csv_with(std::string_view csv, const Routers& routers, std::string_view expiry) {
+std::string csv_with(std::string_view csv, const Extras& extras, const Json& of_list) {
   std::string joined;
   for (std::size_t line = 0; !csv.empty(); ++line) {
-    const auto cells = more_cells(routers.empty() ? nullptr : routers[std::max(line, 1UZ) - 1], expiry);
+    const std::size_t row = std::max(line, 1UZ) - 1;
+    Json fields = extras.of_router(row);
+    fields.update(of_list);
+    fields["weight"] = extras.weights[row];
+    std::vector<std::string> cells;
+    for (const auto& field : fields.items()) cells.push_back(line == 0 ? field.key() : cell_of(field.value()));
     CsvWriter more;
-    line == 0 ? more.row(std::views::keys(cells)) : more.row(std::views::values(cells));
+    more.row(cells);
     joined += fmt::format("{},{}", csv.substr(0, csv.find('\n')), more.take());
     csv.remove_prefix(csv.find('\n') + 1);
   }
   return joined;
 }
 
-std::string json_with(std::string text, const Routers& routers, std::string_view expiry) {
-  if (!expiry.empty()) text.insert(1, fmt::format(R"("valid_until":"{}",)", expiry));
-  if (routers.empty()) return text;
-  Json document = Json::parse(text);
-  for (std::size_t row = 0; row < routers.size(); ++row) {
-    const TorRouter& router = *routers[row];
-    Json& relay = document.contains("features") ? document["features"][row]["properties"] : document["relays"][row];
-    relay.update({{"fingerprint", router.fingerprint},
-                  {"nickname", router.nickname},
-                  {"flags", router.flags},
-                  {"bandwidth", router.bandwidth}});
+// Each row is a line there too. They are joined as text, since a tree for each would cost more than the refresh.
+std::string json_with(std::string_view text, const Extras& extras, const Json& of_list, std::string_view row_end) {
+  const auto members = [](const Json& object) {
+    const std::string whole = json_text(object);
+    return whole.substr(1, whole.size() - 2);
+  };
+  std::string joined = of_list.empty() ? "{" : "{" + members(of_list) + ",";
+  std::size_t copied = 1;
+  std::size_t line_end = text.find('\n');
+  for (std::size_t row = 0; row < extras.weights.size(); ++row) {
+    line_end = text.find('\n', line_end + 1);
+    const std::size_t end =
+        line_end - row_end.size() - std::string_view(row + 1 == extras.weights.size() ? "]}" : ",").size();
+    Json fields = extras.of_router(row);
+    fields["weight"] = extras.weights[row];
+    joined.append(text.substr(copied, end - copied)).append(",").append(members(fields));
+    copied = end;
   }
-  return json_text(document) + "\n";
+  return joined.append(text.substr(copied));
 }
 
 // In any format but the torrc. Among ids the expiry looks like one more, but is too long to be any relay's.
-std::string listed_as(const ListOptions& options, const Verdict& chosen, const Routers& routers, WallTime valid_until) {
-  const std::string expiry = options.out.empty() ? "" : utc_text(valid_until);
+std::string listed_as(const ListOptions& options, const Verdict& chosen, const Extras& extras) {
   if (options.format == "ids") {
     std::string ids = fmt::format("{}\n", fmt::join(std::views::transform(chosen.relays, &Audited::id), "\n"));
-    if (expiry.empty() || valid_until == WallTime{}) return ids;
-    return fmt::format("{}{:#>{}}\n", ids, "valid_until=" + expiry, kLongestId + 1);
+    if (options.out.empty() || extras.valid_until == WallTime{}) return ids;
+    return fmt::format("{}{:#>{}}\n", ids, "valid_until=" + utc_text(extras.valid_until), kLongestId + 1);
   }
-  std::string text = verdict_as(options.format, chosen);
-  if (routers.empty() && expiry.empty()) return text;
-  return options.format == "csv" ? csv_with(text, routers, expiry) : json_with(std::move(text), routers, expiry);
+  const std::string text = verdict_as(options.format, chosen);
+  const Json of_list = extras.of_list(!options.out.empty());
+  if (options.format == "csv") return csv_with(text, extras, of_list);
+  return json_with(text, extras, of_list, options.format == "json" ? "}" : "}}");
 }
 
 std::string closing_torrc(const ListOptions& options, std::string_view comment) {
@@ -139,7 +166,7 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Sele
     tell("skipped {} of its routers; first {}", joined->skipped.size(), joined->skipped[0]);
   }
   if (joined && joined->is_unchecked) tell("{}", kUncheckedConsensus);
-  RelayList list{.epoch = whole.epoch, .valid_until = snapshot.statement.valid_until};
+  RelayList list{.epoch = whole.epoch, .valid_until = snapshot.usable_until()};
   if (joined) list.valid_until = std::min(list.valid_until, client::usable_until(*joined));
   if (tor != nullptr) {
     client::TorFilter filter = parsed.tor;
@@ -151,12 +178,16 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Sele
   tell("epoch {}, closed {}, valid until {}: {} of {} enrolled relays match; the directory has {}", whole.epoch.value,
        utc_text(whole.closed_at), utc_text(snapshot.statement.valid_until), chosen.relays.size(), whole.enrolled,
        whole.directory_size);
+  if (const Seconds age = snapshot.expired_for(now); age != Seconds{}) {
+    tell("this list is from a verdict that expired {} s ago", age.count());
+  }
   tell_countries(whole, choice, chosen, parsed.filter);
   choice.require_enough();
   if (const std::string removed = choice.account(); !removed.empty()) tell("the filters {}", removed);
   list.relays = chosen.relays.size();
   if (!is_torrc()) {
-    list.text = listed_as(*this, chosen, routers, list.valid_until);
+    const auto expired_for = allows_expired ? std::optional(snapshot.expired_for(now)) : std::nullopt;
+    list.text = listed_as(*this, chosen, {routers, choice.weights(), list.valid_until, expired_for});
     return list;
   }
 
@@ -171,12 +202,13 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Sele
 RelayList ListOptions::refusal(std::string cause) const {
   const Verdict nobody = client::nobody();
   std::deque<TorRouter> absent;
-  Routers routers;
+  Extras extras{.weights = std::vector<double>(nobody.relays.size(), 1)};
+  if (allows_expired) extras.expired_for.emplace();
   for (const Audited& relay : nobody.relays) {
-    if (!consensus.empty()) routers.push_back(&absent.emplace_back("nobody", relay.id));
+    if (!consensus.empty()) extras.routers.push_back(&absent.emplace_back("nobody", relay.id));
   }
   return {.text = is_torrc() ? closing_torrc(*this, "It could choose no relay, so this allows none.")
-                             : listed_as(*this, nobody, routers, WallTime{}),
+                             : listed_as(*this, nobody, extras),
           .refusal = std::move(cause)};
 }
 

@@ -34,6 +34,7 @@ struct ListOptions {
   std::string format = "csv";
   std::filesystem::path out;  // Empty: standard output.
   bool follows = false;
+  bool allows_expired = false;
   bool is_behind_tor = false;  // The one that reads the torrc. See OwnedTor.
   Digest vanguard_secret = system_entropy();
 

@@ -10,13 +10,6 @@ namespace {
 
 constexpr std::chrono::days kMostOverstay{1};  // Wrong clocks may date a seal after its term's last.
 
-// Whoever has one name has all those below it. Under a suffix such as co.uk, this errs on the safe side.
-std::string_view domain_of(std::string_view host) {
-  const std::size_t last_dot = host.rfind('.');
-  const bool is_address = host.starts_with('[') || host.find_first_not_of("0123456789.") == host.npos;
-  return is_address || last_dot == host.npos ? host : host.substr(host.substr(0, last_dot).rfind('.') + 1);
-}
-
 // The hosts whose word counts.
 class Vouchers {
  public:
@@ -106,6 +99,12 @@ void check_against_old_mirrors(const Checkpoint& start, const Shown& vouched, Tr
 }
 
 }  // namespace
+
+std::string_view domain_of(std::string_view host) {
+  const std::size_t last_dot = host.rfind('.');
+  const bool is_address = host.starts_with('[') || host.find_first_not_of("0123456789.") == host.npos;
+  return is_address || last_dot == host.npos ? host : host.substr(host.substr(0, last_dot).rfind('.') + 1);
+}
 
 Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& transport, const Egress& egress,
                 WallTime now) {

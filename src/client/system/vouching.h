@@ -9,6 +9,9 @@ namespace driftway::client {
 
 inline constexpr std::size_t kLeastVouchingHosts = 3;
 
+// Whoever has one name has all those below it. Under a suffix such as co.uk, this errs on the safe side.
+std::string_view domain_of(std::string_view host);
+
 struct Renewal {
   Checkpoint checkpoint;
   std::vector<std::string> vouchers;  // The hosts on whose word it rests. None if `start` proves it.
