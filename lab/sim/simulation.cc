@@ -61,8 +61,8 @@ bool Simulation::progresses_until(const std::function<bool()>& holds, Time at_mo
   if (!are_too_many_without_tickets(seats, context)) return false;
   for (const Machine* machine : honest) {
     if (!machine->is_running() || machine->view().seats.empty()) continue;
-    demand(machine->view().waits_because.contains("relaunch"),
-           "Pause: node {} does not say that only a relaunch can go on", machine->host);
+    demand(machine->view().waits_because.contains("restart"),
+           "Pause: node {} does not say that only a restart can go on", machine->host);
   }
   throw Paused();
 }

@@ -12,7 +12,7 @@ namespace driftway::sim {
 inline constexpr Seconds kTimeToHeal{120};
 inline constexpr Seconds kMoreThanSkew{5};
 
-// So many seats lack their tickets that only a relaunch may go on, and every node says so.
+// So many seats lack their tickets that only a restart may go on, and every node says so.
 struct Paused : std::exception {};
 
 class Simulation final : private Surroundings {

@@ -62,13 +62,13 @@ Shape with_versions(Shape shape, std::uint64_t seed) {
   return shape;
 }
 
-// A new version may start with a committee of three quarters of the relays. Colluders in f seats of a full one,
-// who are far over 15%, can then have more than f.
-bool is_captured_by_a_switch(const Simulation& simulation) {
+// From the switch to version 5 on, a committee may have only three quarters of the relays. Colluders in f seats of a
+// full one, who are far over 15%, can then have more than f.
+bool is_captured(const Simulation& simulation) {
   const Context& context = *simulation.reference.open().context;
   const auto colludes = [&](const PublicKey& key) { return simulation.population.colludes(key); };
-  return context.state.rules > simulation.reference[context.epoch() - 1].context->state.rules &&
-         100 * simulation.shape.colluding_relays > 15 * context.state.roster.size() &&
+  return context.takes_attendance() &&
+         100 * simulation.shape.colluding_relays > 15 * context.electorate.current.count() &&
          std::cmp_greater(std::ranges::count_if(context.keys, colludes), context.thresholds.most_faulty());
 }
 
@@ -103,7 +103,7 @@ void note_every_node(Simulation& simulation) {
 TrialResult play(const Shape& shape, std::uint64_t seed, Dice dice, const TrialOptions& options) {
   Simulation simulation(shape, seed);
   simulation.on_new_epoch = [&] {
-    if (is_captured_by_a_switch(simulation)) throw Captured();
+    if (is_captured(simulation)) throw Captured();
   };
   const Adversary adversary(simulation, draw_mix(dice));
   Senders senders(simulation);
@@ -146,9 +146,9 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   try {
     return play(shape, seed, dice, options);
   } catch (const Captured&) {
-    shape.last_rules = shape.first_rules;
+    shape.last_rules = shape.first_rules = kOldestRules;
     TrialResult result = play(shape, seed, dice, options);
-    ++result.counts["seeds: played again without a switch that gave colluders over f seats"];
+    ++result.counts["seeds: played again on version 4, since colluders of over 15% had over f seats"];
     return result;
   }
 }

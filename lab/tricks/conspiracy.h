@@ -12,13 +12,13 @@ namespace driftway::sim {
 
 enum class Trick : std::uint8_t {
   // With their relays' and seats' keys.
-  kStall,         // No list, proposal, vote, dealing, opening or endorsement.
-  kEchoVotes,     // Every member is sent the list and the votes that it signed itself, and a vote to finalize.
-  kFalseLists,    // A different false list for every member.
-  kEquivocate,    // As leader: two valid blocks, whatever earlier views notarized.
-  kDropCountry,   // As leader: a block without one country's reports, or any nonce.
-  kSlipInLate,    // As leader: a block with a report that was signed after the cutoff, and own lists that name it.
-  kHideBlock,     // As leader: a proposal whose block only some can get.
+  kStall,        // No list, proposal, vote, dealing, opening or endorsement.
+  kEchoVotes,    // Every member is sent the list and the votes that it signed itself, a vote to finalize, and a pledge.
+  kFalseLists,   // A different false list for every member.
+  kEquivocate,   // As leader: two valid blocks, whatever earlier views notarized.
+  kDropCountry,  // As leader: a block without one country's reports, or any nonce.
+  kSlipInLate,   // As leader: a block with a report that was signed after the cutoff, and own lists that name it.
+  kHideBlock,    // As leader: a proposal whose block only some can get.
   kDropReclaims,  // As leader: a valid block, with no reclaim that it can leave out.
   kFalseDealings,
   kFalseOpenings,  // And false endorsements.

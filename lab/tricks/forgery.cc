@@ -55,6 +55,15 @@ Items Forger::idle_changes() const {
   return items;
 }
 
+Items Forger::pledges() const {
+  Items items{context_.epoch(), {Kind::kPledge}};
+  for (const auto& [relay, key] : roles.relays) {
+    if (context_.electorate.has(relay.value))
+      items.parts.push_back(sign(*key, Purpose::kPledge, relay.value, BarePledge{}));
+  }
+  return items;
+}
+
 Items Forger::nonces(const Digest& nonce) const {
   Items items{context_.epoch(), {Kind::kNonce}};
   for (const auto& [relay, key] : roles.relays) {

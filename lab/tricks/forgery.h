@@ -28,6 +28,7 @@ class Forger {
   const Items& reports(bool fast);
   Items idle_changes() const;  // Each relay asks for the entry that it has.
   Items nonces(const Digest& nonce) const;
+  Items pledges() const;
   List falsified(List list);
 
   // A leader's block. `variant` makes different ones of the same parts. Empty while too few honest items are known.

@@ -89,6 +89,7 @@ void KeyAttacker::greet(LinkId link, Epoch epoch) {
   // False offers bite only if hardly any member holds just the leader's reports.
   const bool is_fast = plays(Trick::kFalseOffers, epoch) ? dice_.chance(0.5) : first_half;
   if (plays(Trick::kTwoReports, epoch)) play(Trick::kTwoReports, link, forger_->reports(is_fast));
+  if (plays(Trick::kEchoVotes, epoch)) play(Trick::kEchoVotes, link, forger_->pledges());
   if (plays(Trick::kFillQueue, epoch)) play(Trick::kFillQueue, link, forger_->idle_changes());
   if (plays(Trick::kFalseNonces, epoch)) play(Trick::kFalseNonces, link, forger_->nonces(draw_digest(dice_)));
 }
@@ -192,7 +193,7 @@ bool KeyAttacker::withholds(const Items& items, const Part& part) {
   const Epoch epoch = items.epoch;
   const Context* context = conspiracy_.context(epoch);
   if (context == nullptr || kind == Kind::kReport || kind == Kind::kChange || kind == Kind::kNonce ||
-      kind == Kind::kNotarization || kind == Kind::kNullification) {
+      kind == Kind::kNotarization || kind == Kind::kNullification || kind == Kind::kPledge) {
     return false;
   }
   const std::uint32_t seat = kind == Kind::kProposal ? context->leader({part.slot}).value : part.slot;

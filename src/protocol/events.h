@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/link.h"
 #include "log/archive.h"
+#include "log/restart.h"
 #include "probe/plan.h"
 #include "roster/directory.h"
 
@@ -41,8 +42,14 @@ struct DirectoryChanged {
 struct Submitted {  // By a client. The step's effects hold the answer.
   Bytes report;
 };
+// By the operator, or by most of the maintainers. The step's effects hold the answer, which may be given once the
+// step's output is released. kPending: it is endorsed. kSealed: it is valid, and the node follows it. kNotYet: ask
+// again.
+struct Endorse {
+  RestartRecord record;
+};
 using Event = std::variant<Tick, LinkOpened, DialFailed, LinkClosed, Received, Finished, ProbeResults, DirectoryChanged,
-                           Submitted>;
+                           Submitted, Endorse>;
 
 struct Send {
   LinkId link;

@@ -31,8 +31,13 @@ class Node final : public Protocol {
  public:
   Node(const std::shared_ptr<const Network>& network, NodeSettings settings, std::shared_ptr<const Directory> directory,
        const Archive& archive, const Digest& entropy, std::function<Digest()> fresh_entropy)
-      : local_{std::move(settings), archive, std::move(directory), load_head(*network, archive),
-               std::move(fresh_entropy)},
+      : local_{std::move(settings),
+               archive,
+               std::move(directory),
+               load_head(*network, archive),
+               std::move(fresh_entropy),
+               Gaps::of(archive),
+               archive.get(kLastEndorsed).transform(decode<RestartRecord>)},
         context_(load_context(network, archive, local_.head.epoch)),
         outbox_(Timeouts(network->genesis.epoch_length), entropy),
         peers_(outbox_, local_.settings, context_),
@@ -70,6 +75,7 @@ class Node final : public Protocol {
   void handle(const DirectoryChanged& changed);
   void handle(const Received& received);
   void handle(const Submitted& submitted);
+  void handle(const Endorse& asked) { outbox_.effects.admission = open_->endorse(asked.record); }
 
   void take_up_tickets();
   void start();
@@ -155,6 +161,7 @@ void Node::take_up_tickets() {
 
 void Node::start() {
   local_.last_attended = last_attended_epoch(local_.archive, local_.head);
+  local_.lately_named = load_lately_named(local_.archive);
   take_up_tickets();
   for (const HostedRelay& relay : local_.settings.relays) {
     if (!local_.may_vote_for(relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
@@ -199,7 +206,8 @@ void Node::advance() {
     enter(std::move(destination));
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
-  if (!catch_up_.is_downloading_state()) open_->advance();
+  if (!catch_up_.is_downloading_state() && !catch_up_.is_leaving(*open_)) open_->advance();
+  if (std::optional<Restart> restart = open_->take_restart()) catch_up_.on_quorum(std::move(*restart));
   repair();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.

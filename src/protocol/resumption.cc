@@ -1,5 +1,6 @@
 #include "protocol/resumption.h"
 
+#include "log/gaps.h"
 #include "protocol/epoch/journal.h"
 
 namespace driftway {
@@ -8,6 +9,7 @@ void check_resumption(const Network& network, const Archive& archive) {
   const std::optional<Head> head = archive.load<Head>(Table::kHead);
   require(head.has_value(), "it has no head");
   const Epoch open = head->epoch;
+  const Gaps gaps = Gaps::of(archive);
   const std::optional<Bytes> state = archive.get({Table::kState, open});
   require(state && Reader(*state).get<Epoch>() == open, "it lacks the state of its open epoch");
   if (open == Epoch{0}) {
@@ -19,10 +21,13 @@ void check_resumption(const Network& network, const Archive& archive) {
   } else {  // A node that has just skipped has no seal.
     decode<State>(*state);
   }
+  for (const Gap& gap : gaps.all) {
+    require(archive.get({Table::kRestart, gap.proven_under}).has_value(), "it lacks the proof of a restart");
+  }
   require(!head->last_complete || *head->last_complete < open, "its head names a verdict that is yet to come");
   if (const std::optional<EpochRange>& skipped = head->skipped) {
     require(skipped->first < skipped->end && skipped->end <= open, "its head has skipped epochs that are yet to come");
-    require(archive.get({Table::kCommittee, network.genesis.term_start(skipped->end - 1)}).has_value(),
+    require(archive.get({Table::kCommittee, network.genesis.term_start(gaps.before(skipped->end))}).has_value(),
             "it lacks the committee of the epochs that it skipped");
   }
   require(!archive.get({Table::kDecision, open}) || archive.get({Table::kBlock, open}),

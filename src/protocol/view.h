@@ -4,6 +4,7 @@
 #include <map>
 
 #include "log/archive.h"
+#include "log/restart.h"
 
 namespace driftway {
 
@@ -12,6 +13,17 @@ enum class Stage : std::uint8_t { kOpen, kClosed, kDecided, kSealed, kLast = kSe
 struct DirectoryDates {
   WallTime published_at;
   WallTime valid_until;
+};
+
+// See epoch/promises.h. The shares are of the regulars, of whom it takes 60%. All is empty before version 5.
+struct RestartView {
+  std::uint32_t pledged_percent = 0;                  // For the open epoch, so far.
+  std::optional<std::uint32_t> last_pledged_percent;  // For the last one with reports that this run has sealed.
+  bool lacks_pledges = false;                         // Past the close.
+  Epoch floor;                                        // The node pledges for no epoch before this.
+  std::optional<RestartRecord> endorsed;              // While that can still become valid here.
+  std::uint32_t endorsed_percent = 0;
+  std::optional<RestartRecord> last;  // That is valid.
 };
 
 struct NodeView {
@@ -33,6 +45,7 @@ struct NodeView {
   std::string incomplete_because;            // Of the last epoch. Empty after a restart.
   // By id, the hosted relays whose keys another node runs: the last epoch in which that node signed.
   std::map<std::string, Epoch> signed_elsewhere;
+  RestartView restart;
   RuleVersion rules;
   std::optional<Upgrade> upgrade;
   std::size_t roster_size = 0;

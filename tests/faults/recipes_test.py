@@ -82,7 +82,7 @@ class RecipesTest(NetworkTest):
             node.start("--new")
         need(lambda: all(node.epoch() >= 1 for node in nodes), "epoch 1")
         recover_with_an_empty_folder(nodes[0])
-        said = until(lambda: all("paused until a relaunch" in node.tool("status").stdout for node in nodes), 60)
+        said = until(lambda: all("paused until a restart" in node.tool("status").stdout for node in nodes), 60)
         promise(said, "status did not name the pause")
         paused = max(node.epoch() for node in nodes)
         promise(not until(lambda: max(node.epoch() for node in nodes) > paused, 12), "seats in quarantine sealed")

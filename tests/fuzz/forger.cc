@@ -68,6 +68,9 @@ void forge_item(const Context& context, Topic topic, Part& part) {
       return by(seat, Purpose::kOpening);
     case Kind::kEndorsement:
       return by(seat, Purpose::kStatement);
+    case Kind::kPledge:
+      require(context.electorate.has(part.slot), "no regular has that place");
+      return by(secret_of(context.electorate.keys[part.slot]), Purpose::kPledge);
   }
 }
 

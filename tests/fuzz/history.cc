@@ -78,6 +78,25 @@ class Recorder {
     }
   }
 
+  // Two seats stop, the others endorse, and one of the two returns.
+  void replace_committee() {
+    const MemoryArchive& store = nodes_[0].host->store();
+    const State state = store.load<State>(Table::kState, store.load<Head>(Table::kHead)->epoch).value();
+    Bitmap alive = testing::first_slots(kFounders);
+    std::uint32_t last_stopped = 0;
+    for (std::uint32_t relay = 1; alive.count() + 2 > kFounders; ++relay) {
+      if (std::ranges::count(state.committee, testing::key_of(relay).public_key(), &Entry::key) == 0) continue;
+      stop(last_stopped = relay);
+      alive.remove(relay);
+    }
+    run_for(kEpochLength);
+    const RestartRecord record = propose_restart(store, history_.network->genesis, alive, {});
+    for (const std::uint32_t relay : alive.members()) give(relay, Endorse{record});
+    run_for(kEpochLength / 2);
+    start(last_stopped);
+    run_for(2 * kEpochLength);
+  }
+
   void run_for(Milliseconds time) {
     for (; time > Milliseconds{}; time -= kLinkDelay) {
       now_ = {now_.wall + kLinkDelay, now_.steady + kLinkDelay};
@@ -172,8 +191,11 @@ History record() {
   recorder.start(4, Origin::kRecovered);
   restart_and_run({});
 
-  for (Epoch epoch; const auto state = history.log.load<State>(Table::kState, epoch); epoch = epoch + 1) {
-    history.contexts.emplace_back(history.network, *state);
+  restart_and_run({});
+  recorder.replace_committee();
+
+  for (const auto& [key, value] : history.log.values) {
+    if (key.table == Table::kState) history.contexts.try_emplace(key.epoch, history.network, decode<State>(value));
   }
   return history;
 }
@@ -186,8 +208,8 @@ const History& History::get() {
 }
 
 const Context& History::context(Epoch epoch) const {
-  require(epoch.value < contexts.size(), "the history has no such epoch");
-  return contexts[epoch.value];
+  require(contexts.contains(epoch), "the history has no such epoch");
+  return contexts.at(epoch);
 }
 
 Host::Host(const History& history, const Life& life)

@@ -1,8 +1,9 @@
 // A few epochs of six real nodes in one process, run once. It is the source of every valid message, block and
-// certificate that the targets start from: the nodes restart, join, time out, skip ahead and lose a disk in it.
+// certificate that the targets start from: the nodes restart, join, time out, skip ahead, lose a disk and replace their
+// committee in it.
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "protocol/protocol.h"
 #include "tests/log/chain.h"
@@ -33,7 +34,7 @@ struct History {
   std::map<PublicKey, SecretKey> keys;
   std::vector<Life> lives;
   MemoryArchive log;  // Everything that the first node ever stored.
-  std::deque<Context> contexts;
+  std::map<Epoch, Context> contexts;
 };
 
 // A node with its store. Its jobs and its probes finish at once.

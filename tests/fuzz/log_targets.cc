@@ -60,6 +60,23 @@ std::vector<Bytes> block_seeds() {
   return seeds;
 }
 
+// The base's committee is taken on trust, so that the checks behind its seal are reached.
+void run_restart(ByteView input) {
+  const auto proof = canonical<RestartProof>(input);
+  const Network& network = *History::get().network;
+  const auto committees =
+      proof.check(network.id, network.genesis.term_epochs, std::array{committee_hash(proof.base_committee)});
+  const State next = state_after(proof.restart.record, History::get().context(proof.restart.record.base + 1).state);
+  expect(keys_of(next.committee) == committees.back(), "a restart proves another committee than it seats");
+}
+
+void run_gaps(ByteView input) {
+  const auto gaps = canonical<Gaps>(input);
+  for (const Gap& gap : gaps.all) {
+    expect(gaps.before(gaps.after(gap.record.base)) == gap.record.base, "a gap leads elsewhere on the way back");
+  }
+}
+
 void start_node(const Life& life) {
   check_resumption(*History::get().network, life.store);
   Host host(History::get(), life);
@@ -266,6 +283,9 @@ void add_log_targets(Targets& targets) {
                      run_export, Mutator::mutated<EpochExport>});
   targets.push_back({"receipt", one(receipt_seed), run_receipt, Mutator::mutated<Receipt>});
   targets.push_back({"verdict", one([] { return stored(Table::kVerdict); }), run_verdict, Mutator::mutated<Verdict>});
+  targets.push_back({"restart", one([] { return stored(Table::kRestart, Gaps::of(log()).newest_start()); }),
+                     run_restart, Mutator::mutated<RestartProof>});
+  targets.push_back({"gaps", one([] { return stored(Table::kRestart, {}); }), run_gaps});
   targets.push_back({"delta", one(delta_seed), run_delta});
   targets.push_back({"span_delta", one(span_delta_seed), run_span_delta});
   targets.push_back({"client", client_seeds, run_client, Mutator::mutated<Fetch>});

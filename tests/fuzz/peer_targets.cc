@@ -96,6 +96,8 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         sample.emplace_back(moment, Unavailable{outline->header.epoch});
         sample.emplace_back(moment, GetHoldings{outline->header.epoch});
         sample.emplace_back(moment, Subscribe{outline->header.epoch});
+        sample.emplace_back(moment, GetStance{outline->header.epoch});
+        sample.emplace_back(moment, Stance{outline->header.epoch, Stage::kClosed, {}, testing::first_slots(3)});
         sample.emplace_back(moment, Holdings{{{0b101}}, {{0b010}}});
         sample.emplace_back(moment, EarlierHoldings{1, {{{0b101}}, {{0b010}}}});
         sample.emplace_back(moment, Listening{{Endpoint{}}});

@@ -32,7 +32,7 @@ bool all_current(Scene& scene, const std::vector<Machine*>& machines) {
 }
 
 TEST(CatchingUp, ACrowdOfSlowNodesDoesNotTakeItselfForTheNetwork) {
-  Scene scene(few_seats());
+  Scene scene(on_version_4(few_seats()));
   const std::vector<Machine*> behind = leave_behind(scene, 22);
   for (Machine* machine : behind) {
     machine->extra_job_time = Seconds{4};
@@ -100,6 +100,7 @@ TEST(CatchingUp, APauseCostsNothingBeforeTheCloseAndLittleWhileTheLogIsStalled) 
   };
   pause();
   EXPECT_TRUE(scene.node(0).view().caught_up);
+  scene.run_to_close(Seconds{-1});  // They have pledged.
   for (Host host = 4; host < 7; ++host) scene.node(host).kill();
   scene.run_to_close();
   pause();
@@ -179,6 +180,7 @@ TEST(CatchingUp, ANodeThatIsCutOffWhilePausedDoesNotTakeWaitingWordsForNewOnes) 
 TEST(CatchingUp, ANodeThatHasLostItsLinksInAPauseTakesTheFirstWordsOnNewOnes) {
   Scene scene(seven_nodes());
   scene.run_epochs(2);
+  scene.run_to_close(Seconds{-1});  // They have pledged.
   for (Host host = 4; host < 7; ++host) scene.node(host).kill();
   scene.run_to_close(Seconds{5});
   scene.node(0).pause();
@@ -201,7 +203,8 @@ TEST(CatchingUp, NodesOnTheSmallSideOfAPartitionDoNotVouchForEachOther) {
 
 // The four lost seats are no quorum, even with the two that colluders could hold. Half of the nodes have no seat.
 TEST(CatchingUp, EveryNodeServesTheLatestThroughAStallThatEnoughSeatsSitOut) {
-  Scene scene({.honest_nodes = 19, .honest_relays = 19, .seats = 10, .epoch_length = Seconds{240}, .term_epochs = 100});
+  Scene scene(on_version_4(
+      {.honest_nodes = 19, .honest_relays = 19, .seats = 10, .epoch_length = Seconds{240}, .term_epochs = 100}));
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{10});
   scene.simulation.disturb(kUntilHealed);

@@ -24,7 +24,7 @@ INSTANTIATE_TEST_SUITE_P(Colluders, InFSeats, testing::ValuesIn(all_tricks()));
 TEST(Colluders, FListsThatNameALateReportDoNotGetItSaved) {
   Shape shape = five_and_two_colluders();
   shape.colluding_nodes = 1;
-  Scene scene(shape, {{Trick::kSlipInLate}});
+  Scene scene(on_version_4(shape), {{Trick::kSlipInLate}});
   scene.run_epochs(1);
   std::size_t late_reports = 0;
   for (int round = 0; round < 12; ++round) {
@@ -47,7 +47,7 @@ Shape three_and_a_colluder() {
 }
 
 TEST(Colluders, TheOnlyWitnessLeavesNothingToJudgeWhileItIsSilentAndTheLogGoesOn) {
-  Scene scene(three_and_a_colluder());
+  Scene scene(on_version_4(three_and_a_colluder()));
   scene.run_epochs(2);
   for (Machine* node : scene.simulation.honest_machines()) {
     ++node->installation.settings.relays.front().description.claim.position.longitude_tenths;

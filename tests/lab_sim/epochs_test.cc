@@ -121,7 +121,7 @@ TEST(Checkpoints, ANewNodeStopsRatherThanFollowALogWithAnotherCommittee) {
 }
 
 TEST(Epochs, WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs) {
-  Scene scene({.honest_nodes = 2, .honest_relays = 30'000, .term_epochs = 100});
+  Scene scene(on_version_4({.honest_nodes = 2, .honest_relays = 30'000, .term_epochs = 100}));
   scene.simulation.on_results = [](Machine&, ProbeResults& results) { results.relays.clear(); };
   scene.run_epochs(1);
   // Only the seats run on, or each block would hold a ticket in place of each report.

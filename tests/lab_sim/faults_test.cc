@@ -53,7 +53,9 @@ TEST(Disks, ASilentlyRolledBackNodeMeetsItsOwnSignatureAndAbstains) {
 }
 
 TEST(Partitions, OnlyTheSideWithAQuorumGoesOnThoughColludersAreOnBoth) {
-  Scene scene(five_and_two_colluders(), {{Trick::kEquivocate, Trick::kEchoVotes}});
+  Shape shape = five_and_two_colluders();
+  shape.term_epochs = 100;  // A later committee would leave out the far side, and give the colluders over f seats.
+  Scene scene(shape, {{Trick::kEquivocate, Trick::kEchoVotes}});
   scene.senders.share = 0.5;
   scene.run_epochs(1);
   scene.faults.partition({{{0, 1}, {1, 1}}}, kUntilHealed);

@@ -14,7 +14,9 @@ TEST(LostTickets, OfAWholeCommitteeJustBeforeTheHandoverStopNothing) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     for (const int seconds : {16, 15, 10, 5}) {
       SCOPED_TRACE(fmt::format("seed {}, {} s before the close", seed, seconds));
-      Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .term_epochs = 3, .most_changes = 1}, {}, seed);
+      Scene scene(
+          on_version_4({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .term_epochs = 3, .most_changes = 1}), {},
+          seed);
       scene.run_epochs(2);
       scene.run_to_close(Seconds{-seconds});
       for (Host host = 0; host < 10; ++host) {
@@ -30,7 +32,7 @@ TEST(LostTickets, CostASeatThatHasJustDrawnOnlyThatEpoch) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);
   scene.run_to_close(Seconds{-20});
-  ASSERT_EQ(scene.node(0).disk.load<HeldTickets>(Table::kTickets).value().size(), 2);
+  ASSERT_EQ(scene.node(0).disk.load<HeldTickets>(Table::kTickets).value().back().drawn_in, scene.open_epoch());
   empty_disk(scene, 0);
   scene.run_epochs(1);
   scene.run_to_close(Seconds{-1});
@@ -84,7 +86,7 @@ TEST(LostTickets, ThatComeBackCannotBeLeftOutByAColludingLeader) {
 
 // A limit. The others decide without that seat, and cannot know that its new disk is about to go.
 TEST(LostTickets, OfFewSeatsStayWithTheNewDiskIfTheOldOneComesBackTooLate) {
-  Scene scene(seven_nodes());
+  Scene scene(on_version_4(seven_nodes()));
   scene.run_epochs(1);
   scene.run_to_close(Seconds{-100});
   const Disk old = scene.node(0).disk;
@@ -108,7 +110,7 @@ TEST(LostTickets, OfFewSeatsStayWithTheNewDiskIfTheOldOneComesBackTooLate) {
 // Why that old disk may not vote. Nodes 3 and 4 see what they do there, and with it the colluders would make them a
 // quorum.
 TEST(LostTickets, OfAnOldDiskThatComesBackTooLateMayBeSealingElsewhere) {
-  Scene scene(five_and_two_colluders());
+  Scene scene(on_version_4(five_and_two_colluders()));
   scene.run_epochs(1);
   scene.run_to_close(Seconds{-100});
   const Disk old = scene.node(0).disk;
@@ -143,7 +145,7 @@ TEST(LostTickets, OfMoreThanFSeatsAreNamedByEveryNodeWheneverTheyWereLost) {
       for (const int late : {2, 3}) members[late]->start();
       EXPECT_THROW(scene.run_epochs(1), Paused);
       for (const Machine& each : scene.simulation.machines) {
-        EXPECT_THAT(each.view().waits_because, testing::ContainsRegex("2 of the 4 seats lack their tickets.*relaunch"));
+        EXPECT_THAT(each.view().waits_because, testing::ContainsRegex("2 of the 4 seats lack their tickets.*restart"));
       }
     }
   }
@@ -195,6 +197,7 @@ TEST(LostTickets, AreNamedThoughTheirListsOutliveThem) {
 TEST(LostTickets, AreNamedBesideSeatsThatAreDownAndNoLongerOnceTheyAreRevived) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);
+  scene.run_to_close(Seconds{-1});  // They have pledged.
   for (const Host host : {0, 1, 2}) scene.node(host).kill();
   scene.faults.lose_disk(scene.node(3), Loss::kDoubted, scene.node(3).disk);
   scene.run_to_close(Seconds{60});
@@ -290,6 +293,7 @@ TEST(LostTickets, OfAKeyThatWasTakenInAreNotRevivedWithTheNodesOwn) {
 TEST(LostTickets, AreNotBlamedForSeatsThatAreDown) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);
+  scene.run_to_close(Seconds{-1});  // They have pledged.
   for (Host host = 0; host < 3; ++host) scene.node(host).kill();
   scene.run_to_close(Seconds{60});
   EXPECT_EQ(scene.node(6).view().waits_because, "this node has heard from 4 of the 7 seats, and it takes 5");

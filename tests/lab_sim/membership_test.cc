@@ -41,7 +41,7 @@ TEST(Membership, ARelayLeavesButServesOutItsSeat) {
   scene.node(0).kill();  // With two others down, there is no quorum without it.
   scene.node(1).kill();
   scene.run_epochs(2);
-  EXPECT_EQ(scene.state().committee.size(), 6);
+  EXPECT_EQ(std::ranges::count(scene.state().committee, relay.key.public_key(), &Entry::key), 0);
 }
 
 TEST(Membership, ANewClaimTakesEffectAndCostsTheStanding) {

@@ -20,7 +20,8 @@ class SilentNewcomers : public testing::Test {
     for (Host host = first; host < first + count; ++host) scene.faults.kill(scene.node(host), kUntilHealed);
   }
 
-  Scene scene{{.honest_nodes = kFounders, .honest_relays = kFounders, .seats = 7, .term_epochs = 8, .most_changes = 8}};
+  Scene scene{on_version_4(
+      {.honest_nodes = kFounders, .honest_relays = kFounders, .seats = 7, .term_epochs = 8, .most_changes = 8})};
 };
 
 TEST_F(SilentNewcomers, AreEvictedBeforeTheyCanGetSeatsAndEnrolAgainWhenTheyReturn) {

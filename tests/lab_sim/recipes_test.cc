@@ -25,7 +25,7 @@ void run_with_few_reports(Scene& scene, std::uint32_t epochs) {
 bool is_removable(const Machine& machine, const PublicKey& key) { return machine.view().leaving.at(key).empty(); }
 
 TEST(TakeIn, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
-  Scene scene({.followers = 1, .seats = 5});
+  Scene scene(on_version_4({.followers = 1, .seats = 5}));
   scene.run_epochs(1);
   scene.faults.kill(scene.node(4), kUntilHealed);
   scene.list(scene.start_newcomer());
@@ -91,7 +91,7 @@ TEST(TakeIn, ItEndsAStallAtAnyMomentOfTheVotingOnceTheFolderFollows) {
 // Its first node is started again with the store that it had, and replays or skips. No block has a list of the key yet.
 TEST(TakeIn, ARelayThatIsMovedBackAbstains) {
   for (const std::uint32_t recent_epochs : {48, 2}) {
-    Scene scene({.followers = 1, .seats = 5, .term_epochs = 8, .recent_epochs = recent_epochs});
+    Scene scene(on_version_4({.followers = 1, .seats = 5, .term_epochs = 8, .recent_epochs = recent_epochs}));
     scene.run_epochs(1);
     scene.list(scene.start_newcomer());
     scene.run_epochs(2);
@@ -193,7 +193,7 @@ TEST(AddARelay, ItIsFreedThoughAnotherIsAddedInThatEpoch) {
 }
 
 TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
-  Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
+  Scene scene(on_version_4({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2}));
   scene.run_epochs(1);
   scene.node(2).kill();
   scene.list(scene.start_newcomer());
@@ -207,7 +207,7 @@ TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
 }
 
 TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolmentAndHasANewAddress) {
-  Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
+  Scene scene(on_version_4({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2}));
   scene.run_epochs(1);
   scene.node(2).kill();
   scene.list(scene.start_newcomer());
@@ -260,7 +260,7 @@ TEST(ChangeAnAddress, AMemberThatSkipsTheBlockOfItsMoveAndMovesAgainLosesNoVote)
 
 // One of four seats may be lost, so the log needs the joiner's.
 TEST(AddARelay, ItMakesUpForALostDiskThoughItSkippedTheBlockOfItsEnrolment) {
-  Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
+  Scene scene(on_version_4({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2}));
   scene.run_epochs(1);
   scene.list(scene.start_newcomer());
   scene.simulation.run_for(Seconds{20});
@@ -275,7 +275,7 @@ TEST(AddARelay, ItMakesUpForALostDiskThoughItSkippedTheBlockOfItsEnrolment) {
 
 // Its seats are over f, so it would copy votes, but for the dead seat. Its slow jobs let the first view time out.
 TEST(AddARelay, SeveralVoteThoughTheySkippedTheBlockOfTheirEnrolment) {
-  Scene scene({.followers = 1, .seats = 7, .term_epochs = 8, .recent_epochs = 2});
+  Scene scene(on_version_4({.followers = 1, .seats = 7, .term_epochs = 8, .recent_epochs = 2}));
   Machine& node = scene.node(4);
   scene.run_epochs(1);
   scene.node(3).kill();

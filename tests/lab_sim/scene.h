@@ -23,6 +23,12 @@ inline Shape five_and_two_colluders() {
   return shape;
 }
 
+// For what only that version allows: its log goes on with under 60% of the relays, and it seats a newcomer at once.
+inline Shape on_version_4(Shape shape) {
+  shape.first_rules = shape.last_rules = RuleVersion{4};
+  return shape;
+}
+
 // A simulation for one test. Besides what the test asserts, every promise is checked throughout, and a failure prints
 // the end of the trace.
 struct Scene {

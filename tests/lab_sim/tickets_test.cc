@@ -53,7 +53,7 @@ TEST(Tickets, AreRenewedBySeatsAndIncomingSeatsAlone) {
     EXPECT_EQ(renewed, expected);
     for (Machine& machine : scene.simulation.machines) {
       EXPECT_FALSE(machine.holds_any_back());
-      EXPECT_LE(machine.disk.load<HeldTickets>(Table::kTickets).value().size(), 2);
+      EXPECT_LE(machine.disk.load<HeldTickets>(Table::kTickets).value().size(), 4);  // Three states', and one new.
     }
   }
   scene.simulation.reference.check_recompute(scene.node(0));
@@ -135,7 +135,7 @@ TEST(Tickets, GiveASeatWhoseRelayHasLeftItsVoteBack) {
 }
 
 TEST(Tickets, LetAJoinerVoteThoughItMissesTheEpochThatDrawsIt) {
-  Scene scene({.seats = 5});
+  Scene scene(on_version_4({.seats = 5}));
   scene.run_epochs(1);
   scene.list(scene.start_newcomer());
   scene.run_epochs(1);
@@ -167,7 +167,8 @@ TEST(Tickets, EndTheVoteOfAnImageThatWasTakenWithoutASeat) {
   for (const std::uint32_t recent_epochs : {48U, 2U}) {
     for (const bool reports : {true, false}) {
       SCOPED_TRACE(fmt::format("{} recent epochs, reports: {}", recent_epochs, reports));
-      Scene scene({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 7, .recent_epochs = recent_epochs});
+      Scene scene(
+          on_version_4({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 7, .recent_epochs = recent_epochs}));
       scene.run_epochs(2);
       scene.simulation.disturb(kUntilHealed);
       scene.simulation.run_for(Seconds{10});
@@ -337,7 +338,7 @@ TEST(Tickets, StayWithARunningNodeBesideTwoOtherMachines) {
 }
 
 TEST(Tickets, StayWithANodeWithoutSeatsBesideItsFreshImage) {
-  Scene scene({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 20});
+  Scene scene(on_version_4({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 20}));
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{10});
   std::vector<Machine*> originals = scene.simulation.honest_machines();
@@ -603,7 +604,7 @@ TEST(Tickets, LostByMoreThanFSeatsPauseTheLogUntilARelaunch) {
   ASSERT_EQ(relays_on(large).size(), 3);
   scene.faults.lose_disk(large, Loss::kEmptied, {});
   EXPECT_THROW(scene.run_epochs(1), Paused);
-  EXPECT_THAT(large.view().abstains_because, HasSubstr("relaunch"));
+  EXPECT_THAT(large.view().abstains_because, HasSubstr("restart"));
   EXPECT_THAT(scene.node(1).view().waits_because, HasSubstr("3 of the 7 seats lack their tickets"));
 }
 

@@ -40,6 +40,8 @@ std::size_t slots_on(const Context& context, Topic topic) {
       return nonce_slots(context);
     case Kind::kChange:
       return change_slots(context);
+    case Kind::kPledge:
+      return context.electorate.keys.size();
     case Kind::kProposal:
     case Kind::kNotarization:
     case Kind::kNullification:
@@ -88,6 +90,11 @@ void check_item(const Context& context, Topic topic, const Part& item) {
     case Kind::kEndorsement:
       checked_from_seat<Digest>(context, Purpose::kStatement, seat, item.bytes);
       return;
+    case Kind::kPledge:
+      return require(context.electorate.has(item.slot) &&
+                         decode<Signed<BarePledge>>(item.bytes)
+                             .is_by(context.electorate.keys[item.slot], context.scope(Purpose::kPledge)),
+                     "the pledge is not its relay's");
   }
 }
 

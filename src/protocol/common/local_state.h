@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "log/archive.h"
+#include "log/gaps.h"
 #include "protocol/common/key_watch.h"
 #include "protocol/settings.h"
 #include "roster/directory.h"
@@ -13,6 +13,15 @@ namespace driftway {
 // The changes that are waiting for a block, by id, with the epoch in which this node first saw each.
 using ChangeQueue = std::map<std::string, Epoch>;
 
+// A ticket that the store holds, and a recent state that named it. See epoch/held_tickets.h.
+struct NamedTicket {
+  Epoch state;
+  PublicKey key;
+  Ticket ticket;
+
+  bool operator==(const NamedTicket&) const = default;
+};
+
 // What a node carries from one epoch into the next.
 struct LocalState {
   const NodeSettings settings;
@@ -20,7 +29,10 @@ struct LocalState {
   std::shared_ptr<const Directory> directory;
   Head head;
   std::function<Digest()> fresh_entropy;
+  Gaps gaps;
+  std::optional<RestartRecord> last_endorsed;
   HeldTickets tickets;
+  std::vector<NamedTicket> lately_named;
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
   Epoch caught_up_in;                        // The last time.
@@ -29,7 +41,9 @@ struct LocalState {
   std::set<PublicKey> contested;             // The last block gave their tickets to another new store. See TicketGuard.
   KeyWatch key_watch;
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
+  std::optional<std::uint32_t> last_pledged_percent;
 
+  Epoch floor() const { return last_endorsed ? last_endorsed->first_epoch() : Epoch{}; }
   bool may_vote_for(const PublicKey& key) const { return std::ranges::binary_search(head.hosted.value(), key); }
 };
 

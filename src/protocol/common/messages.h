@@ -108,7 +108,13 @@ enum class Kind : std::uint8_t {
   kNullification,  // Likewise.
   kOpening,        // Signed<Opening>, by seat.
   kEndorsement,    // Signed<Digest> of the statement, by seat.
-  kLast = kEndorsement
+  kPledge,         // Signed<BarePledge>, by place in the electorate. Only from version 5 on.
+  kLast = kPledge
+};
+
+struct BarePledge {  // For a relay whose report does not carry one. The signature's scope says all.
+  void write(Writer& /*writer*/) const {}
+  static BarePledge read(Reader& /*reader*/) { return {}; }
 };
 
 struct CertifiedVote {
@@ -127,7 +133,7 @@ struct Topic {
     return {static_cast<Kind>(static_cast<int>(Kind::kNotarizeVote) + static_cast<int>(vote.kind)), vote.view};
   }
   bool holds_votes() const { return kind >= Kind::kNotarizeVote && kind <= Kind::kFinalizeVote; }
-  bool is_for_everyone() const { return kind <= Kind::kNonce && kind != Kind::kList; }
+  bool is_for_everyone() const { return (kind <= Kind::kNonce && kind != Kind::kList) || kind == Kind::kPledge; }
 };
 
 struct TopicSlots {
@@ -142,7 +148,7 @@ struct Have {  // Adds to what this link has been told before.
   // A few bytes can stand for a large set, so the bounds are checked before more is read.
   static Have read(Reader& reader) {
     constexpr std::size_t kMostTopics = 32;
-    constexpr std::size_t kMostSlots = 3 * kMostRelays + 4 * kMostViews + kChangeSlots;
+    constexpr std::size_t kMostSlots = 3 * kMostRelays + Bitmap::kCapacity + 4 * kMostViews + kChangeSlots;
     Have have{reader.get<Epoch>()};
     const std::uint64_t count = reader.count();
     require(count <= kMostTopics, "too many topics are announced");
@@ -310,6 +316,57 @@ struct Listening {
   std::vector<Share> shares;
 };
 
+// Release 0.4.0 lacks the messages from here to Stance. They are sent only about version 5, or in answer.
+
+// Two endorsers of one record swap what they have: the first says what that is, and each then sends what the other
+// lacks.
+struct Endorsements {
+  struct One {
+    std::uint32_t place = 0;  // In the electorate.
+    Signature signature;
+  };
+
+  Epoch epoch;
+  Digest record;
+  Bitmap held;
+  std::vector<One> signatures;
+  std::uint8_t replies_left = 0;
+
+  static constexpr std::size_t kMostAtOnce = 512;
+};
+
+struct Restarted {  // To a peer that is behind: the restarts that lie ahead of it, in order.
+  struct Name {
+    Epoch base;
+    Epoch first;
+  };
+
+  std::vector<Name> names;
+
+  static constexpr std::size_t kMostNames = 256;
+};
+struct GetRestart {
+  Epoch epoch;  // Its first.
+  std::uint32_t page = 0;
+};
+struct RestartPage {  // Of a RestartProof. One that is shorter than kPageBytes is the last.
+  Epoch epoch;
+  std::uint32_t page = 0;
+  Bytes bytes;
+};
+
+// From whoever proposes a restart. The answer is only a claim: a false one can spoil a record, but not make one valid.
+struct GetStance {
+  Epoch epoch;  // Any.
+};
+struct Stance {
+  Epoch epoch;  // The open one.
+  Stage stage{};
+  Epoch floor;
+  Bitmap speakers;  // The places in that epoch's electorate for which the node can endorse.
+  bool has_listed = false;
+};
+
 // The answer to any Get: ask elsewhere.
 struct Unavailable {
   Epoch epoch;
@@ -326,6 +383,7 @@ using Message =
     std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, Retired<10>,
                  Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
                  Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Retired<27>,
-                 GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists, ShortOutline>;
+                 GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists, ShortOutline, Endorsements,
+                 Restarted, GetRestart, RestartPage, GetStance, Stance>;
 
 }  // namespace driftway

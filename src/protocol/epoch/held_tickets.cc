@@ -5,6 +5,8 @@
 namespace driftway {
 namespace {
 
+constexpr Key kLatelyNamed{Table::kTickets, {}, 3};
+
 std::map<PublicKey, Ticket> named_for(const HeldTickets& tickets, const State& state) {
   std::set<PublicKey> keys;
   for (const HeldTicket& held : tickets) keys.insert(held.key);
@@ -22,6 +24,21 @@ std::vector<PublicKey> keys_that_may_vote(const HeldTickets& tickets, const std:
     if (!held.is_suspended && is_named(held, named)) keys.insert(held.key);
   }
   return {keys.begin(), keys.end()};
+}
+
+// No state before the first of version 5 can be restarted, so whoever holds a ticket in that one speaks at once.
+void note_named_tickets(LocalState& local, Outbox& outbox, const State& state,
+                        const std::map<PublicKey, Ticket>& named) {
+  const Epoch from = state.participation ? state.epoch : state.epoch - 1;
+  const Epoch oldest = local.gaps.back_from(state.epoch, 2);
+  std::vector<NamedTicket> lately = local.lately_named;
+  std::erase_if(lately, [&](const NamedTicket& each) { return each.state < oldest || each.state >= from; });
+  for (Epoch epoch = from; epoch <= state.epoch; epoch = epoch + 1) {
+    for (const HeldTicket& held : local.tickets) {
+      if (is_named(held, named)) lately.push_back({epoch, held.key, held.ticket});
+    }
+  }
+  if (std::exchange(local.lately_named, lately) != lately) outbox.store({kLatelyNamed, encode(lately)});
 }
 
 bool had_a_seat_throughout(const Archive& archive, const PublicKey& key, const Context& after, Epoch through) {
@@ -58,8 +75,14 @@ Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspende
 void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state) {
   HeldTickets& tickets = local.tickets;
   const std::map<PublicKey, Ticket> named = named_for(tickets, state);
-  const std::size_t forgotten = std::erase_if(
-      tickets, [&](const HeldTicket& held) { return held.drawn_in != state.epoch && !is_named(held, named); });
+  if (state.takes_attendance()) note_named_tickets(local, outbox, state, named);
+  std::set<std::pair<PublicKey, Ticket>> lately;
+  for (const NamedTicket& each : local.lately_named) lately.emplace(each.key, each.ticket);
+  // What was drawn for an epoch that a restart has skipped may be in its orphan, on which another record may build.
+  const Epoch undecided = state.epoch == Epoch{0} ? state.epoch : local.gaps.before(state.epoch) + 1;
+  const std::size_t forgotten = std::erase_if(tickets, [&](const HeldTicket& held) {
+    return held.drawn_in < undecided && !is_named(held, named) && !lately.contains({held.key, held.ticket});
+  });
   const std::vector<PublicKey> voting = keys_that_may_vote(tickets, named);
   if (std::exchange(local.head.hosted, voting) != voting || forgotten != 0) store_tickets(local, outbox);
 }
@@ -111,10 +134,17 @@ Epoch last_attended_epoch(const Archive& archive, const Head& head) {
   return has_reports || head.epoch == Epoch{0} ? head.epoch : head.epoch - 1;
 }
 
-bool holds_ticket(const Archive& archive, const PublicKey& key, Ticket ticket) {
-  const auto tickets = archive.load<HeldTickets>(Table::kTickets);
-  if (!tickets) return ticket == kBlankTicket;
-  return !keys_that_may_vote(*tickets, {{key, ticket}}).empty();
+std::set<PublicKey> keys_held_in(const LocalState& local, Epoch epoch) {
+  std::map<PublicKey, Ticket> named;
+  for (const NamedTicket& each : local.lately_named) {
+    if (each.state == epoch) named.emplace(each.key, each.ticket);
+  }
+  const std::vector<PublicKey> keys = keys_that_may_vote(local.tickets, named);
+  return {keys.begin(), keys.end()};
+}
+
+std::vector<NamedTicket> load_lately_named(const Archive& archive) {
+  return archive.get(kLatelyNamed).transform(decode<std::vector<NamedTicket>>).value_or(std::vector<NamedTicket>{});
 }
 
 }  // namespace driftway

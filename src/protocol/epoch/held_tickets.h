@@ -24,7 +24,7 @@ Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspende
 
 void store_tickets(const LocalState& local, Outbox& outbox);  // With the head.
 
-// In the commit that moves the head to `state`, and at each start. Forgets the tickets that no state can name any more.
+// In the commit that moves the head to `state`, and at each start. Forgets the tickets that are of no more use.
 void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state);
 
 // The caller publishes them in the same step, which holds the step's messages back until both are on the disk.
@@ -38,7 +38,9 @@ void erase_tickets(LocalState& local, Outbox& outbox);
 void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& left, const State& next);
 Epoch last_attended_epoch(const Archive& archive, const Head& head);  // At a start.
 
-// Whether the folder holds that ticket, and has not suspended it. One that has none yet counts as holding blank ones.
-bool holds_ticket(const Archive& archive, const PublicKey& key, Ticket ticket);
+// The keys whose tickets in the state of `epoch` the store holds, and has not suspended. From version 5 on, it can tell
+// for its open epoch and for the two before that in the line: a restart may take it back by one.
+std::set<PublicKey> keys_held_in(const LocalState& local, Epoch epoch);
+std::vector<NamedTicket> load_lately_named(const Archive& archive);
 
 }  // namespace driftway

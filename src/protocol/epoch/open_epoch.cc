@@ -43,9 +43,11 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       publisher_(*context_, roles_, pool_, journal_, gossip_),
       cutoff_(*context_, roles_, outbox, peers, pool_, local.archive),
       guard_(*context_, roles_, local, outbox, pool_, cutoff_, publisher_, peers.roll_call()),
+      promises_(*context_, roles_, local, outbox, peers, pool_, publisher_, cutoff_),
+      endorsements_(*context_, outbox, peers, promises_),
       changes_(*context_, local, outbox, pool_, publisher_),
       change_supply_(*context_, outbox, peers, pool_, gossip_),
-      reporter_(*context_, roles_, outbox, peers, pool_, journal_, gossip_, publisher_, cutoff_),
+      reporter_(*context_, roles_, outbox, peers, pool_, journal_, gossip_, publisher_, cutoff_, promises_),
       dealer_(context_, roles_, local, outbox, pool_, publisher_, cutoff_),
       candidates_(context_, outbox, peers, pool_, journal_, dealer_.valid()),
       view_timer_(*context_, roles_, outbox, peers, pool_, candidates_, local.archive),
@@ -75,6 +77,11 @@ Progress OpenEpoch::progress() const {
           .close_is_out_of_reach = cutoff_.is_out_of_reach()};
 }
 
+Stance OpenEpoch::stance() const {
+  const bool has_listed = !(guard_.free_seats() & pool_.held({Kind::kList})).empty();
+  return {context_->epoch(), stage_, local_.floor(), promises_.speakers(), has_listed};
+}
+
 void OpenEpoch::describe(NodeView& view) const {
   view.stage = stage_;
   view.view = voter_.view();
@@ -87,6 +94,15 @@ void OpenEpoch::describe(NodeView& view) const {
   view.leaving = changes_.describe_leaving();
   view.enrolled_relays = roles_.relays.size();
   view.reports_held = pool_.held({Kind::kReport}).count();
+  const Electorate& electorate = context_->electorate;
+  view.restart = {.pledged_percent = electorate.percent_of(promises_.pledged()),
+                  .last_pledged_percent = local_.last_pledged_percent,
+                  .lacks_pledges = lacks_pledges(),
+                  .floor = local_.floor()};
+  if (!local_.gaps.all.empty()) view.restart.last = local_.gaps.all.back().record;
+  if (!has_endorsed()) return;
+  view.restart.endorsed = *promises_.endorsed();
+  view.restart.endorsed_percent = electorate.percent_of(endorsements_.endorsers());
 }
 
 std::string OpenEpoch::reason_to_wait() const {
@@ -94,6 +110,12 @@ std::string OpenEpoch::reason_to_wait() const {
       !local_.caught_up_at && (peers_.all().empty() || peers_.newest_heard() > context_->epoch());
   if (stage_ != Stage::kClosed || may_be_behind) return {};
   std::string pause = guard_.reason_to_pause();
+  if (lacks_pledges() && !guard_.has_lost_its_quorum()) {
+    return fmt::format(
+        "{}% of the regulars have pledged to this committee, and it takes {}%. The others are down or cut off, lack "
+        "their tickets, or have endorsed a restart. The network may have gone on without this node",
+        context_->electorate.percent_of(promises_.pledged()), kQuorumPercent);
+  }
   const std::size_t listed = pool_.held({Kind::kList}).count();
   if (!pause.empty() || !local_.caught_up_at || !roles_.is_member() || listed >= context_->thresholds.quorum())
     return pause;
@@ -125,6 +147,8 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
     if (finalization_ || decision->header.epoch != context.epoch()) return;
     decision->check(context.network->id, context.keys);
     finalization_ = finalization_of(*decision);
+  } else if (const auto* endorsements = std::get_if<Endorsements>(&message)) {
+    endorsements_.on_message(link, *endorsements);
   } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
     if (subscribe->epoch == context.epoch()) subscriptions_.add_subscriber(link);
   } else {
@@ -213,6 +237,8 @@ void OpenEpoch::advance() {
     if (stage_ == Stage::kDecided) sealer_.advance();
     if (stage_ == Stage::kDecided && sealer_.is_done()) commit_seal();
   }
+  endorsements_.advance();
+  peers_.roll_call().doubt_the_epoch(stage_ >= Stage::kClosed && has_endorsed());
   if (peers_.begin_to_use_go_betweens(stage_)) gossip_.on_peer_progress();
   if (stage_ != Stage::kSealed) gossip_.advance(progress());
   if (next_epoch_at_ && outbox_.due(*next_epoch_at_)) {
@@ -223,6 +249,7 @@ void OpenEpoch::advance() {
 
 void OpenEpoch::abandon(const Context& later) {
   journal_.erase();
+  if (local_.gaps.that_skips(context_->epoch()) != nullptr) return;  // Its reports may yet turn up in an orphan.
   Bitmap saved;
   Bitmap unknown;
   for (const auto& [relay, key] : roles_.relays) {
@@ -246,6 +273,7 @@ void OpenEpoch::dispatch_arrivals() {
         own.add(slot);
         journal_.keep_pooled(Section::kReports, own);
       }
+      promises_.on_item(topic, *item);
       voter_.on_item(topic, *item);
       sealer_.on_item(topic, *item);
     }
@@ -277,9 +305,10 @@ void OpenEpoch::advance_until_decided() {
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
   if (stage_ == Stage::kClosed && !roles_.is_member()) subscriptions_.subscribe();
   reporter_.advance(local_.caught_up_at && local_.caught_up_in < epoch);
+  promises_.advance(stage_ == Stage::kClosed);
   dealer_.advance(stage_ == Stage::kClosed, gossip_.dealings_on_their_way());
   const Bitmap unlisted = guard_.acting_seats() - pool_.held({Kind::kList});
-  if (stage_ == Stage::kClosed && !unlisted.empty() && cutoff_.is_confirmed() &&
+  if (stage_ == Stage::kClosed && !unlisted.empty() && promises_.passes_gate() && cutoff_.is_confirmed() &&
       outbox_.due(std::max(cutoff_.opened_at(), *local_.caught_up_at) + outbox_.timeouts.settle)) {
     publish_lists(unlisted);
     outbox_.note_step("listed");
@@ -336,6 +365,12 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
   sealer_.begin(block, speculation_.results_for(block, pooled), unverified);
 }
 
+void OpenEpoch::note_pledges(const std::vector<Part>& saved_reports) {
+  if (!context_->takes_attendance() || saved_reports.empty()) return;
+  for (const Part& report : saved_reports) promises_.on_item({Kind::kReport}, report);
+  local_.last_pledged_percent = context_->electorate.percent_of(promises_.pledged());
+}
+
 void OpenEpoch::commit_seal() {
   Head& head = local_.head;
   Outcome& outcome = sealer_.outcome();
@@ -357,6 +392,7 @@ void OpenEpoch::commit_seal() {
   journal_.erase();
 
   local_.incomplete_because = statement.complete ? "" : shortfall_of(*context_, final_block_->body);
+  note_pledges(final_block_->body[Section::kReports]);
   reporter_.report_fates(slots_of(final_block_->body[Section::kReports]));
   changes_.carry_over(final_block_->body);
   outbox_.count("epochs_sealed");

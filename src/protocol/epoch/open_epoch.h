@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/epoch/dealer.h"
+#include "protocol/epoch/endorsements.h"
 #include "protocol/epoch/reporter.h"
 #include "protocol/epoch/sealer.h"
 #include "protocol/epoch/voter.h"
@@ -19,12 +20,17 @@ class OpenEpoch {
   void on_sleep() { cutoff_.on_sleep(); }
   void on_directory_changed();
   void submit(const Part& report);  // Throws Invalid.
+  Admission endorse(const RestartRecord& record) { return promises_.endorse(record); }
   void advance();
+  std::optional<Restart> take_restart() { return endorsements_.take_restart(); }
   void abandon(const Context& later);  // Which is known to be final.
 
   const Context& context() const { return *context_; }
   void describe(NodeView& view) const;  // Fills in what only the open epoch knows.
   Progress progress() const;
+  Stance stance() const;
+  // Whether it is past its close, and the node has reason to think that a restart has ended it elsewhere.
+  bool may_be_replaced() const { return lacks_pledges() || (stage_ >= Stage::kClosed && has_endorsed()); }
   // Until then the epoch cannot be sealed, if clocks are right. It is in the past once the node has closed it.
   SteadyTime closes_by() const { return stage_ == Stage::kOpen ? cutoff_.expected_close() : SteadyTime{}; }
   std::shared_ptr<const Block> find_block(const Digest& hash) const { return candidates_.find_to_serve(hash); }
@@ -35,6 +41,8 @@ class OpenEpoch {
 
  private:
   bool follows_votes() const { return roles_.is_member() || peers_.uses_go_betweens(); }
+  bool lacks_pledges() const { return stage_ == Stage::kClosed && !finalization_ && !promises_.passes_gate(); }
+  bool has_endorsed() const { return promises_.endorsed() != nullptr; }
   void note_unknown_part(Section section, std::uint32_t slot);
   void on_items(LinkId link, const Items& items);
   void on_expanded(const std::vector<Part>& lists);
@@ -45,6 +53,7 @@ class OpenEpoch {
   void publish_lists(const Bitmap& seats);
   std::string reason_to_wait() const;
   void decide(const CertifiedVote& finalization, const std::shared_ptr<const Block>& block);
+  void note_pledges(const std::vector<Part>& saved_reports);
   void commit_seal();
 
   LocalState& local_;
@@ -62,6 +71,8 @@ class OpenEpoch {
   Publisher publisher_;
   Cutoff cutoff_;
   TicketGuard guard_;
+  Promises promises_;
+  EndorsementExchange endorsements_;
   RosterChanges changes_;
   ChangeSupply change_supply_;
   Reporter reporter_;

@@ -125,13 +125,15 @@ void Reporter::on_results(const ProbeResults& results) {
 }
 
 // Colluders alone are too few to bring this about.
-bool Reporter::others_are_reporting() const { return 3 * pool_.held(kReports).count() > context_.state.roster.size(); }
+bool Reporter::others_are_reporting() const { return 3 * pool_.held(kReports).count() > context_.peers.size(); }
 
 void Reporter::sign(const ProbeResults& results) {
   std::vector<Part> reports;
+  const Bitmap pledgers = promises_.pledgers();
   for (const auto& [relay, round_trips] : results.relays) {
     if (pool_.held(kReports).has(relay.value) || signed_.has(relay.value)) continue;
-    const Report report{results.epoch, relay, context_.network->rules.newest(), round_trips, true};
+    const Report report{results.epoch, relay, context_.network->rules.newest(),
+                        round_trips,   true,  pledgers.has(relay.value)};
     reports.push_back(publisher_.sign(*roles_.relays.at(relay), Purpose::kReport, relay.value, report));
     signed_.add(relay.value);
     const Milliseconds wait(outbox_.random.below(outbox_.timeouts.report_release.count()));

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "protocol/epoch/cutoff.h"
-#include "protocol/epoch/publisher.h"
+#include "protocol/epoch/promises.h"
 
 namespace driftway {
 
@@ -9,7 +8,7 @@ namespace driftway {
 class Reporter {
  public:
   Reporter(const Context& context, const Roles& roles, Outbox& outbox, Peers& peers, Pool& pool, Journal& journal,
-           Gossip& gossip, Publisher& publisher, const Cutoff& cutoff)
+           Gossip& gossip, Publisher& publisher, const Cutoff& cutoff, const Promises& promises)
       : context_(context),
         roles_(roles),
         outbox_(outbox),
@@ -18,7 +17,8 @@ class Reporter {
         journal_(journal),
         gossip_(gossip),
         publisher_(publisher),
-        cutoff_(cutoff) {}
+        cutoff_(cutoff),
+        promises_(promises) {}
 
   void on_results(const ProbeResults& results);
   void watch(RelayIndex relay);  // Its report has just entered the pool here.
@@ -51,6 +51,7 @@ class Reporter {
   Gossip& gossip_;
   Publisher& publisher_;
   const Cutoff& cutoff_;
+  const Promises& promises_;
   struct Window {
     SteadyTime starts;
     SteadyTime ends;

@@ -153,6 +153,7 @@ std::string RosterChanges::reason_to_keep(const HostedRelay& leaving) const {
                        genesis.term_start(context_.epoch()).value + genesis.term_epochs);
   }
   if (std::ranges::count(outgoing_, key) != 0) return "the new committee has yet to seal an epoch";
+  if (std::ranges::count(context_.electorate.keys, key) != 0) return "its pledge is needed until this epoch is sealed";
   // A request lasts for its epoch, and a lost disk may have made one.
   if (*local_.caught_up_at >= opened_at_) return "an earlier request to enrol may be on its way, until this epoch ends";
   const auto awaits_standing = [&](const HostedRelay& relay) {

@@ -261,14 +261,18 @@ Bitmap TicketGuard::seats_without_tickets() const {
   return lacking;
 }
 
+bool TicketGuard::has_lost_its_quorum() const {
+  return context_.keys.size() - seats_without_tickets().count() < context_.thresholds.quorum();
+}
+
 std::string TicketGuard::reason_to_pause() const {
   const std::size_t seats = context_.keys.size();
   const std::size_t quorum = context_.thresholds.quorum();
   const Bitmap lacking = seats_without_tickets();
-  if (seats - lacking.count() < quorum) {
+  if (has_lost_its_quorum()) {
     return fmt::format(
         "{} of the {} seats lack their tickets, too many to go on without risking a fork: the log is paused until a "
-        "relaunch, unless their old disks return, or sound folders that were taken for copies are started with "
+        "restart, unless their old disks return, or sound folders that were taken for copies are started with "
         "--never-restored",
         lacking.count(), seats);
   }
@@ -286,7 +290,7 @@ std::string TicketGuard::reason_to_abstain() const {
   if (!held_back_.empty()) {
     return fmt::format(
         "{} of its {} seats may have lost votes, and wait until a block holds a new ticket. Should the log pause for "
-        "want of them, it takes their old disks, --never-restored if the folder is sound, or a relaunch",
+        "want of them, it takes their old disks, --never-restored if the folder is sound, or a restart",
         held_back_.count(), roles_.seats.size());
   }
   return local_.caught_up_at ? "" : "it has not yet caught up with its peers";

@@ -47,6 +47,7 @@ class TicketGuard {
 
   std::string reason_to_abstain() const;  // Empty if all of the node's seats vote.
   std::string reason_to_pause() const;    // Empty unless the epoch waits for seats that may have lost votes.
+  bool has_lost_its_quorum() const;       // The seats that hold their tickets are none.
 
   bool objects_to(const Block& valid_block);  // Whether it would cost seats their tickets.
 

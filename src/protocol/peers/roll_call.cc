@@ -27,6 +27,7 @@ void RollCall::forget() {
   heard_.clear();
   serve_at_once_from_.clear();
   voting_ = twins_ = {};
+  doubts_the_epoch_ = false;
   call_at_.reset();
 }
 
@@ -159,7 +160,8 @@ void RollCall::serve(LinkId link, CallSeats call, const Progress& own) {
   const Context& context = peers_.overlay().context();
   const bool for_twins = is_for_twins(call.nonce);
   if (for_twins && routes_.contains(call.nonce)) return;  // Or this node could be made to take itself for its twin.
-  const Presence presence{call.nonce, own.stage, own.close_is_out_of_reach};
+  const Stage stage = doubts_the_epoch_ ? std::max(own.stage, Stage::kDecided) : own.stage;
+  const Presence presence{call.nonce, stage, own.close_is_out_of_reach};
   for (const auto& [seat, key] : peers_.overlay().roles().seats) {
     if (!call.wanted.has(seat.value) || !voting_.has(seat.value)) continue;
     call.wanted.remove(seat.value);

@@ -33,6 +33,9 @@ class RollCall {
   Bitmap seats_that(const std::function<bool(const Progress&)>& holds, SteadyTime since) const;
 
   void votes_for(Bitmap seats) { voting_ = std::move(seats); }
+  // This node has endorsed a restart. Its seats then answer as if they had decided the epoch, and so prove nobody
+  // level.
+  void doubt_the_epoch(bool doubts) { doubts_the_epoch_ = doubts; }
   void call_twins(const Bitmap& seats, const Digest& fresh_entropy);
   Bitmap take_twins() { return std::exchange(twins_, {}); }
 
@@ -60,6 +63,7 @@ class RollCall {
   std::map<Seat, Word> heard_;
   Bitmap voting_;
   Bitmap twins_;
+  bool doubts_the_epoch_ = false;
   bool is_needed_ = false;  // In this step.
   std::optional<SteadyTime> call_at_;
   std::size_t unlinked_ = 0;  // Seats, when a call was last due.

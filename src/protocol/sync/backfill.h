@@ -21,6 +21,7 @@ class Backfill {
   bool advance(const Keepers& keepers, bool needs_verdict = false);
 
   Epoch epoch() const { return epoch_; }
+  int attempts() const { return request_.attempts() + (fetch_ && !block_ ? fetch_->attempts() : 0); }  // At this piece.
   bool is_whole() const { return whole_; }
   bool is_judged() const { return verdict_.has_value(); }
   std::vector<Write> writes() const;  // Once it has finished.

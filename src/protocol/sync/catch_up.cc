@@ -29,6 +29,7 @@ void CatchUp::on_new_epoch() {
   seek_at_.reset();
   entered_at_ = outbox_.now;
   level_.on_new_epoch();
+  restarts_.on_new_epoch();
 }
 
 void CatchUp::on_message(LinkId link, const Message& message) {
@@ -36,12 +37,14 @@ void CatchUp::on_message(LinkId link, const Message& message) {
   if (std::holds_alternative<Progress>(message) && !local_.caught_up_at && !local_.settings.archive)
     look_ahead_at_ = {};
   if (std::holds_alternative<Progress>(message) || std::holds_alternative<SeatAnswer>(message)) level_.on_word();
+  restarts_.on_message(link, message);
   if (state_sync_) state_sync_->on_message(link, message);
   if (backfill_) backfill_->on_message(link, message);
 }
 
 void CatchUp::confirm(const OpenEpoch& open) {
   const Context& context = open.context();
+  if (local_.gaps.newest_start() > local_.head.epoch) return fall_behind();
   level_.advance(open);
   if (local_.caught_up_at || context.is_retired() || !level_.allows_taking_part() || !has_passed_checkpoint(local_))
     return;
@@ -104,8 +107,27 @@ void CatchUp::look_ahead(const Context& open) {
   } else if (newest <= local_.head.epoch + epochs_worth_replaying(open) && !replay_is_stuck()) {
     state_sync_.reset();
   } else if (!state_sync_ && outbox_.now.steady >= sync_again_at_) {
-    state_sync_.emplace(outbox_, peers_, open, local_.settings.checkpoint);
+    begin_state_sync(open);
   }
+}
+
+// Until a restart's committee has decided an epoch, its base is the most recent.
+void CatchUp::begin_state_sync(const Context& open) {
+  syncs_from_ = local_.gaps.newest_start();
+  std::map<Epoch, CommitteeKeys> ahead;
+  if (syncs_from_ > open.epoch()) {
+    for (const Epoch start : {open.genesis().term_start(local_.gaps.before(syncs_from_)), syncs_from_}) {
+      const auto committee = local_.archive.load<CommitteeKeys>(Table::kCommittee, start);
+      if (!committee) return;  // It was stored in this step.
+      ahead.emplace(start, *committee);
+    }
+  }
+  state_sync_.emplace(outbox_, peers_, open, local_.settings.checkpoint, std::move(ahead));
+}
+
+bool CatchUp::is_leaving(const OpenEpoch& open) const {
+  const Epoch epoch = open.context().epoch();
+  return local_.head.epoch == epoch && local_.gaps.that_skips(epoch) != nullptr;
 }
 
 // Any peer can show an old state, so only one that its committee has just decided proves where the network is.
@@ -122,6 +144,13 @@ void CatchUp::refuse_retired(const State& found) {
 
 std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   Head& head = local_.head;
+  restarts_.advance();
+  if (syncs_from_ != local_.gaps.newest_start()) state_sync_.reset();
+  if (std::shared_ptr<const Context> restarted = is_leaving(open) ? restarts_.destination() : nullptr) {
+    state_sync_.reset();
+    move_head(open, *restarted);
+    return restarted;
+  }
   if (outbox_.now.steady >= look_ahead_at_) look_ahead(open.context());
   if (!state_sync_) return nullptr;
   state_sync_->advance();
@@ -140,32 +169,47 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   }
 
   outbox_.notice(fmt::format("catching up: skipped from epoch {} to {}", head.epoch.value, destination->epoch().value));
-  open.abandon(*destination);
-  backfill_.reset();
-  head.skipped = {head.skipped ? head.skipped->first : head.epoch, destination->epoch()};
-  head.epoch = destination->epoch();
-  fall_behind();
-  outbox_.store(write_of(Table::kState, head.epoch, destination->state));
-  outbox_.store(write_of(Table::kHead, {}, head));
+  move_head(open, *destination);
   return destination;
+}
+
+// A node in a gap lacks nothing before the gap's end, unless it followed a record that passed the base over.
+void CatchUp::move_head(OpenEpoch& open, const Context& destination) {
+  Head& head = local_.head;
+  Epoch first_lacking = head.epoch;
+  if (const Gap* gap = local_.gaps.that_skips(head.epoch)) {
+    const Epoch base = gap->record.base;
+    const auto seal = local_.archive.load<Seal>(Table::kSeal, base);
+    const bool has_base = seal && (!seal->statement.complete || head.last_complete == base);
+    first_lacking = has_base ? gap->record.first_epoch() : base;
+  }
+  open.abandon(destination);
+  backfill_.reset();
+  head.epoch = destination.epoch();
+  if (first_lacking < head.epoch) {
+    head.skipped = {std::min(head.skipped ? head.skipped->first : first_lacking, first_lacking), head.epoch};
+  }
+  fall_behind();
+  outbox_.store(write_of(Table::kState, head.epoch, destination.state));
+  outbox_.store(write_of(Table::kHead, {}, head));
 }
 
 bool CatchUp::knows_latest() const {
   const Head& head = local_.head;
-  return !head.skipped || head.last_complete >= head.skipped->end - 1;
+  return !head.skipped || head.last_complete >= local_.gaps.before(head.skipped->end);
 }
 
 void CatchUp::fill_in_old_epochs() {
   Head& head = local_.head;
   if (!head.skipped) return retention_.advance();
-  const Epoch epoch = head.skipped->end - 1;
+  const Epoch epoch = local_.gaps.before(head.skipped->end);
   if (!backfill_) backfill_.emplace(outbox_, peers_, local_.archive, epoch, retention_.wants(epoch));
   if (!backfill_->advance(retention_.keepers(), !knows_latest())) return;
   retention_.store(*backfill_);
   if (backfill_->is_judged() && !knows_latest()) head.last_complete = epoch;
   backfill_.reset();
   head.skipped->end = epoch;
-  if (head.skipped->first == epoch) {
+  if (head.skipped->first >= epoch) {
     head.skipped.reset();
     outbox_.notice("catching up: fetched the last of the skipped epochs");
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/sync/level.h"
+#include "protocol/sync/restarts.h"
 #include "protocol/sync/retention.h"
 #include "protocol/sync/state_sync.h"
 
@@ -19,6 +20,9 @@ class CatchUp {
 
   void confirm(const OpenEpoch& open);  // Marks the node as caught up, if its peers say so.
 
+  void on_quorum(Restart restart) { restarts_.on_quorum(std::move(restart)); }
+  bool is_leaving(const OpenEpoch& open) const;  // A restart has skipped it, and it has not been sealed here.
+
   // The epoch that the node must now enter in place of `open`, or null.
   std::shared_ptr<const Context> skip_if_far_behind(OpenEpoch& open);
 
@@ -36,6 +40,8 @@ class CatchUp {
 
  private:
   void fall_behind();
+  void begin_state_sync(const Context& open);
+  void move_head(OpenEpoch& open, const Context& destination);
   std::uint32_t epochs_worth_replaying(const Context& context) const;
   void seek_other_sources(bool is_behind);
   void look_ahead(const Context& open);
@@ -48,7 +54,9 @@ class CatchUp {
   Peers& peers_;
   Retention& retention_;
   Level level_{local_, outbox_, peers_};
+  Restarts restarts_{local_, outbox_, peers_};
   std::optional<StateSync> state_sync_;
+  Epoch syncs_from_;  // The newest restart when that began.
   // An archive node skips no epoch that it can judge. It only learns where the keepers are now, since its own may be
   // gone.
   std::optional<Keepers> keepers_ahead_;

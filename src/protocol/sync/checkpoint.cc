@@ -39,12 +39,18 @@ void refuse_old_trust(const Genesis& genesis, const State& open, const std::opti
                      : "");
 }
 
-void check_checkpoint_is_due(const Genesis& genesis, const std::optional<TrustedCommittee>& checkpoint, WallTime now) {
-  if (!checkpoint || checkpoint->epoch == Epoch{0} || date_by_count(genesis, checkpoint->epoch - 1) <= now) return;
-  throw Error(
-      "`checkpoint` names epoch {}, which by this machine's clock has yet to come, and the node does not vote until "
-      "then. If it is from before a relaunch, remove it",
-      checkpoint->epoch.value);
+// An old committee's keys can make a restart too, which would pass the checkpoint with no word of its committee.
+void hold_to_checkpoint(const LocalState& local, const Genesis& genesis, const RestartRecord& valid,
+                        std::span<const CommitteeKeys> committees) {
+  if (has_passed_checkpoint(local)) return;
+  const TrustedCommittee& trusted = *local.settings.checkpoint;
+  if (valid.base < trusted.epoch && trusted.epoch < valid.first_epoch()) {
+    throw Error(
+        "a restart skips epoch {}, which `checkpoint` names. Either it is forged, or that epoch is an orphan: set "
+        "`checkpoint` to the latest that a node you trust has logged",
+        trusted.epoch.value);
+  }
+  if (genesis.term_start(trusted.epoch) == valid.first_epoch()) trusted.check(committee_hash(committees.back()));
 }
 
 void hold_to_checkpoint(const LocalState& local, const Context& context, Outbox& outbox) {
@@ -63,7 +69,7 @@ void hold_to_checkpoint(const LocalState& local, const Context& context, Outbox&
   }
   if (local.caught_up_at && context.epoch() == term_start + 1) {
     TrustedCommittee latest{term_start, committee_hash(context.keys)};
-    if (context.state.closes_at > date_by_count(genesis, context.epoch()) + std::chrono::days{2}) {
+    if (std::chrono::abs(context.state.closes_at - date_by_count(genesis, context.epoch())) > std::chrono::days{2}) {
       latest.in_office_at = context.state.closes_at;
     }
     outbox.notice(fmt::format("a new node can start with checkpoint = \"{}\"", to_string(latest)));

@@ -13,12 +13,13 @@ bool has_passed_checkpoint(const LocalState& local);
 // operator of a newer checkpoint.
 void hold_to_checkpoint(const LocalState& local, const Context& context, Outbox& outbox);
 
+// Likewise before a restart is taken. `committees` are those of its attempts.
+void hold_to_checkpoint(const LocalState& local, const Genesis& genesis, const RestartRecord& valid,
+                        std::span<const CommitteeKeys> committees);
+
 // Throws Error if all that the node could go by is a committee so old that its keys may have leaked: that of its open
 // epoch, with no recent checkpoint for that term, the one before or a later one.
 void refuse_old_trust(const Genesis& genesis, const State& open, const std::optional<TrustedCommittee>& checkpoint,
                       WallTime now);
-
-// Throws Error if the checkpoint's epoch cannot have begun, as after a relaunch. The node would wait for it.
-void check_checkpoint_is_due(const Genesis& genesis, const std::optional<TrustedCommittee>& checkpoint, WallTime now);
 
 }  // namespace driftway

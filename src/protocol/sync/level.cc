@@ -74,19 +74,28 @@ bool Level::peers_say(Lately lately, const Peers::Claim& as_seats, const Peers::
   return seats_agree(lately, as_seats) || (heeds_draws() && peers_.neighbours().sample_says(agrees, among));
 }
 
+bool Level::most_have_it_open(const Lately& lately) const {
+  const Peers::Claim has_it_open = [is_level = vouches(),
+                                    epoch = peers_.overlay().context().epoch()](const Progress& theirs) {
+    return is_level(theirs) && !theirs.has_reached(epoch, Stage::kClosed);
+  };
+  return peers_say(lately, has_it_open, has_it_open, Among::kAllRelays);
+}
+
 // A node that did not see the epoch begin knows the close only by its wall clock, which may be slow. So may all
 // those of a small address family that is cut off.
 bool Level::is_before_close(const OpenEpoch& open, const Lately& lately) const {
-  if (open.closes_by() <= outbox_.now.steady) return false;
-  const Peers::Claim has_it_open = [is_level = vouches(), epoch = open.context().epoch()](const Progress& theirs) {
-    return is_level(theirs) && !theirs.has_reached(epoch, Stage::kClosed);
-  };
-  return entered_on_time_ || peers_say(lately, has_it_open, has_it_open, Among::kAllRelays);
+  return open.closes_by() > outbox_.now.steady && (entered_on_time_ || most_have_it_open(lately));
 }
 
 std::size_t Level::seats_for_a_proof() const {
   const Context& context = peers_.overlay().context();
-  return context.keys.size() - context.thresholds.quorum() + most_colluding_seats(context) + 1;
+  const std::size_t quorum = context.thresholds.quorum();
+  const std::size_t against_a_seal = context.keys.size() - quorum + most_colluding_seats(context) + 1;
+  if (!context.takes_attendance()) return against_a_seal;
+  const std::size_t places = context.electorate.current.count();
+  const std::size_t against_a_restart = places * (100 - kQuorumPercent) / 100 + most_colluding_seats(context) + 1;
+  return std::max(against_a_seal, std::min(against_a_restart, quorum));  // A quorum is about to decide the epoch.
 }
 
 // A seat that has decided the epoch may have signed its seal, and have been cut off before it heard the others.
@@ -120,10 +129,14 @@ void Level::advance(const OpenEpoch& open) {
       if (is_open) needs_proof_from_ = now + kTimeToSeal;
       const bool word_is_enough =
           is_open || (now < needs_proof_from_ && peers_agree(lately, vouches(), Among::kAllRelays));
-      if (word_is_enough || has_proof(open.progress().stage, lately.since)) heard_until_ = now + lease();
+      const bool may_be_replaced = open.may_be_replaced() && !most_have_it_open(lately);  // Or its clock is fast.
+      if (word_is_enough || (!may_be_replaced && has_proof(open.progress().stage, lately.since))) {
+        heard_until_ = now + lease();
+      }
       // Few stalls have a quorum that could answer, so one is called only if it is in sight, as when a seal is slow.
       const std::size_t quorum = open.context().thresholds.quorum();
-      seeks_proof_ = !is_open && (seats_for_a_proof() < quorum || peers_.quorum_says(vouches(), lately.since));
+      seeks_proof_ =
+          !is_open && !may_be_replaced && (seats_for_a_proof() < quorum || peers_.quorum_says(vouches(), lately.since));
     } else if (is_in_doubt && heeds_draws() && peers_.newest_heard() <= epoch) {
       peers_.canvass(vouches());
     }

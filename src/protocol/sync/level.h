@@ -7,7 +7,8 @@
 //
 // After that the node needs *proof*: answers to its own calls from so many seats that have yet to decide the epoch,
 // that the others are no quorum even with every colluder. With colluders in f seats that takes a quorum, so only the
-// nodes of a small network stay level through a stall.
+// nodes of a small network stay level through a stall. From version 5 on, the others must also be too few to restart
+// the log, and no proof counts while the node itself lacks the epoch's pledges or has endorsed a restart.
 //
 // A store that lacks a seat's ticket cannot speak for it, since the seat may be sealing epochs on another machine. Its
 // word still lets a node take part in the epoch, or a log that has lost most tickets could not say why it waits.
@@ -43,6 +44,7 @@ class Level {
   bool peers_agree(const Lately& lately, const Peers::Claim& as_seats, Among among = Among::kOwnFamilies) const {
     return peers_say(lately, as_seats, vouches(), among);
   }
+  bool most_have_it_open(const Lately& lately) const;
   bool is_before_close(const OpenEpoch& open, const Lately& lately) const;
   std::size_t seats_for_a_proof() const;
   bool has_proof(Stage own, SteadyTime since) const;

@@ -6,6 +6,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostVolunteers = 8;
+constexpr int kAttemptsAtAnOrphan = 8;  // It may never have been sealed, whatever a peer says.
 
 }  // namespace
 
@@ -32,14 +33,14 @@ void Retention::enter(const Context& context) {
   // Whoever has the openings has the block and the state.
   while (custody_.end < end) custody_.append(local_.archive.get({Table::kOpenings, custody_.end}).has_value());
 
-  for (const Epoch epoch : custody_.release(first_kept_anyway(end))) {
+  for (const Epoch epoch : custody_.release(first_kept_anyway())) {
     for (const Table table : {Table::kState, Table::kBlock, Table::kOpenings, Table::kVerdict}) {
       outbox_.store({{table, epoch}});
     }
     outbox_.count("epochs_dropped");
   }
   recent_lacking_ = {};
-  for (Epoch epoch = first_kept_anyway(end); epoch < end; epoch = epoch + 1) {
+  for (Epoch epoch = first_kept_anyway(); epoch < end; epoch = epoch + 1) {
     if (!holdings().held.has(epoch) && !holdings().lacking.has(epoch)) recent_lacking_.add(epoch);
   }
   store_account();
@@ -55,9 +56,9 @@ void Retention::forget_answers() {
 
 void Retention::store_account() { outbox_.store(write_of(Table::kCustody, {}, custody_)); }
 
-Epoch Retention::first_kept_anyway(Epoch end) const {
+Epoch Retention::first_kept_anyway() const {
   if (local_.settings.archive) return {};
-  const Epoch recent = end - std::min(end.value, local_.settings.recent_epochs);
+  const Epoch recent = first_recent();
   return std::min(recent, local_.head.last_complete.value_or(recent));
 }
 
@@ -141,9 +142,7 @@ void Retention::hear(LinkId link, const Listening& listening) {
   }
 }
 
-bool Retention::wants(Epoch epoch) const {
-  return epoch + local_.settings.recent_epochs >= local_.head.epoch || custody_.is_to_keep(epoch);
-}
+bool Retention::wants(Epoch epoch) const { return epoch >= first_recent() || custody_.is_to_keep(epoch); }
 
 void Retention::store(const Backfill& finished) {
   for (Write& write : finished.writes()) outbox_.store(std::move(write));
@@ -161,6 +160,9 @@ void Retention::advance() {
   if (repair_ && repair_->advance(*keepers_, needs_verdict)) {
     store(*repair_);
     if (repair_->is_whole()) outbox_.count("epochs_repaired");
+    repair_.reset();
+  }
+  if (repair_ && repair_->attempts() > kAttemptsAtAnOrphan && local_.gaps.that_skips(repair_->epoch()) != nullptr) {
     repair_.reset();
   }
   const bool is_drawn = !peers_.overlay().roles().relays.empty();  // Otherwise it must offer what it holds.
@@ -193,7 +195,15 @@ void Retention::ask_neighbours() {
 std::vector<Epoch> Retention::useful_in(const Holdings& theirs) const {
   std::vector<Epoch> useful = holdings().lacking.shared_with(theirs.held);
   std::ranges::copy(recent_lacking_.shared_with(theirs.held), std::back_inserter(useful));
+  std::erase_if(useful, [this](Epoch epoch) { return !may_exist(epoch); });
   return useful;
+}
+
+// An orphan is fetched like any epoch, once some peer says that it holds it.
+bool Retention::may_exist(Epoch epoch) const {
+  if (local_.gaps.that_skips(epoch) == nullptr) return true;
+  const Epoch term = peers_.overlay().context().genesis().term_start(epoch);
+  return local_.gaps.may_be_orphan(epoch) && local_.archive.get({Table::kCommittee, term});
 }
 
 // Each neighbour has an equal chance, so one that claims everything gets no more turns for it. Volunteers cost

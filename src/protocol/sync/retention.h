@@ -40,7 +40,9 @@ class Retention {
  private:
   void store_account();
   std::vector<Epoch> useful_in(const Holdings& theirs) const;
-  Epoch first_kept_anyway(Epoch end) const;
+  bool may_exist(Epoch epoch) const;
+  Epoch first_recent() const { return local_.gaps.back_from(local_.head.epoch, local_.settings.recent_epochs); }
+  Epoch first_kept_anyway() const;
   void hear(LinkId link, const Listening& listening);
   void take_offer(LinkId link, const Holdings& theirs);
   bool has_left() const;

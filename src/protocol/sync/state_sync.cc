@@ -4,14 +4,17 @@
 
 namespace driftway {
 
-StateSync::StateSync(Outbox& outbox, Peers& peers, const Context& from, const std::optional<TrustedCommittee>& trusted)
+StateSync::StateSync(Outbox& outbox, Peers& peers, const Context& from, const std::optional<TrustedCommittee>& trusted,
+                     std::map<Epoch, CommitteeKeys> ahead)
     : outbox_(outbox),
       peers_(peers),
       request_(outbox, peers),
       network_(from.network),
       trusted_(trusted),
       from_(from.epoch()),
-      committees_{{from.genesis().term_start(from_), from.keys}} {}
+      committees_(std::move(ahead)) {
+  if (committees_.empty()) committees_.emplace(from.genesis().term_start(from_), from.keys);
+}
 
 // Each attempt starts from the handovers, since the state that one peer holds may be gone from the next.
 void StateSync::advance() {

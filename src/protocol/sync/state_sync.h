@@ -8,7 +8,9 @@ namespace driftway {
 // whose hash the last committee finalized.
 class StateSync {
  public:
-  StateSync(Outbox& outbox, Peers& peers, const Context& from, const std::optional<TrustedCommittee>& trusted);
+  // It stops at a restart. `ahead` are the committees on both sides of one that the node has checked, by their terms.
+  StateSync(Outbox& outbox, Peers& peers, const Context& from, const std::optional<TrustedCommittee>& trusted,
+            std::map<Epoch, CommitteeKeys> ahead = {});
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void advance();

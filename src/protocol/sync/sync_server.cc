@@ -11,6 +11,7 @@ constexpr std::size_t kHandoverBytesPerSeat = sizeof(PublicKey) + sizeof(Signatu
 constexpr std::size_t kHandoverFixedBytes = 512;
 constexpr std::size_t kWorkBytesPerSentByte = 4;
 constexpr std::size_t kPatchIsQuickerBy = 4;  // Than reading a whole state.
+constexpr std::size_t kWorkBytesOfASpeaker = 1000;
 constexpr std::size_t kMostPiecedBlocks = 3;
 
 }  // namespace
@@ -30,8 +31,8 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
   std::visit(
       [&](const auto& request) {
         if constexpr (requires { this->answer(request, open); }) {
-          const bool is_urgent =
-              std::holds_alternative<GetHoldings>(message) || request.epoch >= open.context().epoch();
+          const bool is_urgent = std::holds_alternative<GetHoldings>(message) ||
+                                 std::holds_alternative<GetStance>(message) || request.epoch >= open.context().epoch();
           const bool is_rationed = ration_.applies(is_urgent && !std::holds_alternative<GetState>(message));
           const bool must_wait = is_rationed && !has_waited && !ration_.has_room();
           if (must_wait && peers_.may_serve(link) && ration_.hold(link, message)) return;
@@ -100,14 +101,18 @@ std::optional<Message> SyncServer::answer(const GetSeal& request, const OpenEpoc
 // there.
 std::optional<Message> SyncServer::answer(const GetHandovers& request, const OpenEpoch& open) {
   const Genesis& genesis = open.context().genesis();
-  const auto most_handovers =
-      static_cast<std::uint32_t>(kPageBytes / (kHandoverFixedBytes + genesis.seats * kHandoverBytesPerSeat));
+  const Gaps& gaps = local_.gaps;
+  const std::size_t seats = std::max(genesis.seats, gaps.all.empty() ? 0 : kRestartSeats);
+  const std::size_t most_handovers = kPageBytes / (kHandoverFixedBytes + seats * kHandoverBytesPerSeat);
   const Head& head = local_.head;
   if (head.epoch <= request.epoch) return std::nullopt;
   const bool has_its_state =
-      head.last_complete && *head.last_complete + local_.settings.recent_epochs / 2 >= head.epoch;
-  const Epoch recent = has_its_state && *head.last_complete >= request.epoch ? *head.last_complete : head.epoch - 1;
-  const Epoch reach = std::min(recent, request.epoch + most_handovers * genesis.term_epochs);
+      head.last_complete && *head.last_complete >= gaps.back_from(head.epoch, local_.settings.recent_epochs / 2);
+  const Epoch recent =
+      has_its_state && *head.last_complete >= request.epoch ? *head.last_complete : gaps.before(head.epoch);
+  Epoch reach = request.epoch;
+  for (std::size_t terms = 0; terms < most_handovers; ++terms) reach = gaps.after(reach + genesis.term_epochs - 1);
+  reach = std::min(reach, recent);
   Handovers reply{load_handovers(genesis, local_.archive, request.epoch, reach)};
   if (reach == recent) reply.recent = local_.archive.load<Decision>(Table::kDecision, recent);
   return reply;
@@ -136,6 +141,21 @@ std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpo
 
 std::optional<Message> SyncServer::answer(const GetHoldings& /*request*/, const OpenEpoch& /*open*/) {
   return holdings_;
+}
+
+std::optional<Message> SyncServer::answer(const GetRestart& request, const OpenEpoch& /*open*/) {
+  if (std::ranges::count(local_.gaps.all, request.epoch, &Gap::proven_under) == 0) return std::nullopt;
+  const std::optional<Bytes> proof = local_.archive.get({Table::kRestart, request.epoch});
+  const std::size_t offset = request.page * kPageBytes;
+  work_bytes_ += proof ? proof->size() : 0;
+  if (!proof || offset > proof->size()) return std::nullopt;
+  const ByteView page = ByteView(*proof).subspan(offset, std::min(kPageBytes, proof->size() - offset));
+  return RestartPage{request.epoch, request.page, {page.begin(), page.end()}};
+}
+
+std::optional<Message> SyncServer::answer(const GetStance& /*request*/, const OpenEpoch& open) {
+  work_bytes_ += local_.settings.relays.size() * kWorkBytesOfASpeaker;
+  return open.stance();
 }
 
 std::shared_ptr<const Block> SyncServer::find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open) {

@@ -26,6 +26,8 @@ class SyncServer {
   std::optional<Message> answer(const GetHandovers& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetState& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetHoldings& request, const OpenEpoch& open);
+  std::optional<Message> answer(const GetRestart& request, const OpenEpoch& open);
+  std::optional<Message> answer(const GetStance& request, const OpenEpoch& open);
   std::shared_ptr<const Block> find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open);
   const PiecedBlock* find_pieced(Epoch epoch, const Digest& hash, const OpenEpoch& open);
 
