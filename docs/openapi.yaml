@@ -604,7 +604,7 @@ components:
           items:
             type: object
             additionalProperties: false
-            minProperties: 6
+            minProperties: 7
             properties:
               from: {type: string}
               to: {type: string}
@@ -612,6 +612,7 @@ components:
               distance_km: *whole
               from_country: {type: string}
               to_country: {type: string}
+              epoch: *whole
     Groups:
       type: object
       additionalProperties: false
@@ -792,11 +793,28 @@ components:
               enum: [other-status, not-enrolled, no-verdict, not-kept]
           minProperties: 2
         offered: *offered
+        location: {enum: [near, far, likely-far, unknown], description: "What can be said of where it is. `likely-far` is an opinion, and no proof."}
+        proving:
+          description: How it fared under version 5. Null before that version.
+          type: [object, "null"]
+          additionalProperties: false
+          properties:
+            step:
+              description: Where its claim ended. The last two are verified, and the three before them were admitted by the proof.
+              enum: [barred, resting, no-witness, witnesses-in-doubt, too-slow, outvoted, provers-refused, no-address, refused, earlier-proof, proved]
+            proved_now: {type: boolean, description: "This epoch's times prove it, if every witness is believed."}
+            epochs_left: {type: integer, description: Later epochs in which it can stand on its last proof.}
+            far_chance: {type: [number, "null"], description: "The fitted part's chance that it is over 1,000 km from its claim."}
+            estranged: {type: boolean}
+            town_split: {type: boolean}
+            town_witnesses: *whole
+            town_dissenters: {type: array, items: {type: string}}
+          minProperties: 8
         has_proof: {type: boolean, description: Some witness stands behind the finding's within_km and margin.}
         reported: {type: boolean, description: The epoch's block holds a report of its own.}
         witnesses: {type: array, items: {$ref: "#/components/schemas/Witness"}, description: The nearest first.}
         rivals:
-          description: The far places that the claim was told from, the least ruled out first.
+          description: The far places that the claim was told from, the least ruled out first. Version 5 has none.
           type: array
           items:
             additionalProperties: false
@@ -808,7 +826,7 @@ components:
               ruled_out: {type: boolean, description: Its score alone would verify the claim.}
             minProperties: 5
         group:
-          description: The witnesses that it stands or falls with. Null if it is judged alone.
+          description: The witnesses that it stands or falls with, which in version 5 are its town's main party. Null if it is judged alone.
           type: [object, "null"]
           additionalProperties: false
           properties:
@@ -834,7 +852,7 @@ components:
           description: The latency model's knots. It is straight between them.
           type: array
           items: {required: [distance_km, fastest_ms, typical_ms, slow_ms], additionalProperties: {type: number}}
-      minProperties: 18
+      minProperties: 20
     Witness:
       type: object
       additionalProperties: false
@@ -847,15 +865,19 @@ components:
         rtt_ms: {type: [number, "null"], description: What it measured. Null if it did not ask or got no answer.}
         own_rtt_ms: {type: [number, "null"], description: What the explained relay measured.}
         earlier_rtt_ms: {type: [number, "null"], description: "The pair's least time in earlier epochs, if the rule remembers it."}
+        needed_ms: {type: [number, "null"], description: "From version 5 on, the slowest rtt_ms with which it would prove the claim."}
+        mute:
+          description: From version 5 on, why no time of its would count.
+          enum: [too-far, no-witness, barred, in-doubt, unanchored, distrusted, null]
         role: {enum: [juror, stranger, null], description: "Set if this epoch drew it evenly from the region's witnesses, or from all."}
         voice: {type: number, description: "1 if it is believed, and 0 if not."}
-        weight: {type: number, description: Its share of the vote on the first rival.}
+        weight: {type: number, description: "Its share of the vote on the first rival. In version 5, all who could prove the claim weigh alike."}
         vote: {enum: [for, against, cannot tell, not believed, not asked, no report]}
         distance_km: *whole
         fastest_ms: {type: number, description: The model's 2nd percentile at that distance.}
         typical_ms: {type: number, description: Its median.}
         slow_ms: {type: number, description: Its 90th percentile.}
-      minProperties: 16
+      minProperties: 18
     Partners:
       type: object
       additionalProperties: false

@@ -19,7 +19,7 @@ Json explanation_json(const LatencyModel& model, const Statement& statement, con
       words = words_for_stranger(epoch, !relays_called(accounts->admitted(), name).empty());
     } else if (relays.size() == 1) {
       Account& found = account.emplace(accounts->account_of(relays.front()));
-      if (found.finding.status != Status::kVerified) found.spell = spell_of(found);
+      if (found.finding.status != Status::kVerified && spell_of) found.spell = spell_of(found);
       words = words_for(found);
     } else {
       words = words_for_shared_address(relays.size());

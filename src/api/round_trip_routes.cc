@@ -25,7 +25,8 @@ std::vector<RelayIndex> ends_asked(const Call& call, const std::set<Country>& co
 void add_round_trip(const Audited& from, const Audited& to, RoundTrip trip, Kilometres away, Sheet& sheet) {
   if (!trip.asked()) return;
   const Json time = trip.answered() ? Json(static_cast<double>(trip.time().count()) / 1000) : Json();
-  sheet.rows.push_back({from.id, to.id, time, away, from.claim.country.text(), to.claim.country.text()});
+  sheet.rows.push_back(
+      {from.id, to.id, time, away, from.claim.country.text(), to.claim.country.text(), sheet.about.at("epoch")});
 }
 
 Sheet round_trips_sheet(const Call& call) {
@@ -47,7 +48,7 @@ Sheet round_trips_sheet(const Call& call) {
   }
   const auto id_of = [&](RelayIndex relay) -> auto& { return accounts->verdict().relays[relay.value].id; };
   Sheet sheet{{{"epoch", epoch}, {"behind", asks_for_outdated_held(call)}, {"pages", pages}},
-              {"from", "to", "rtt_ms", "distance_km", "from_country", "to_country"}};
+              {"from", "to", "rtt_ms", "distance_km", "from_country", "to_country", "epoch"}};
   for (const RelayIndex end : ends) {
     const Account account = accounts->account_of(end);
     for (const Testimony& each : account.testimonies) {

@@ -70,14 +70,25 @@ std::string document(Json head, std::string_view rows_name, const Verdict& verdi
 
 Json row_of(const Audited& relay, const Finding& finding) { return Json::parse(row_text(relay, finding, true)); }
 
+void add_verdict_columns(CsvWriter& csv) {
+  csv.cell("id").cell("address").cell("claimed_country").cell("claimed_lat").cell("claimed_lon");
+  for (const std::string_view name : kFindingColumns) csv.cell(name);
+}
+
+void add_verdict_cells(const Verdict& verdict, std::size_t row, CsvWriter& csv) {
+  const auto& [id, addresses, claim, mirror_port] = verdict.relays.at(row);
+  csv.cell(id).cell(to_string(addresses)).cell(claim.country.text());
+  csv.cell(decimal_text(claim.position.latitude_tenths, 1)).cell(decimal_text(claim.position.longitude_tenths, 1));
+  for (const std::string& text : finding_cells(verdict.findings.at(row), verdict.has_diagnostics)) csv.cell(text);
+}
+
 std::string verdict_as_csv(const Verdict& verdict) {
   CsvWriter csv;
-  csv.cell("id").cell("address").cell("claimed_country").cell("claimed_lat").cell("claimed_lon").row(kFindingColumns);
-  for (std::size_t index = 0; index < verdict.relays.size(); ++index) {
-    const auto& [id, addresses, claim, mirror_port] = verdict.relays[index];
-    csv.cell(id).cell(to_string(addresses)).cell(claim.country.text());
-    csv.cell(decimal_text(claim.position.latitude_tenths, 1)).cell(decimal_text(claim.position.longitude_tenths, 1));
-    csv.row(finding_cells(verdict.findings.at(index), verdict.has_diagnostics));
+  add_verdict_columns(csv);
+  csv.end_row();
+  for (std::size_t row = 0; row < verdict.relays.size(); ++row) {
+    add_verdict_cells(verdict, row, csv);
+    csv.end_row();
   }
   return csv.take();
 }

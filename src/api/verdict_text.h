@@ -4,6 +4,7 @@
 #include <string>
 
 #include "explain/offers.h"
+#include "files/csv_writer.h"
 #include "http/json.h"
 #include "log/verdict.h"
 
@@ -12,6 +13,10 @@ namespace driftway {
 inline double degrees(std::int16_t tenths) { return tenths / 10.0; }
 inline Json basis_or_null(Basis basis) { return basis == Basis::kNone ? Json() : Json(to_string(basis)); }
 Json row_of(const Audited& relay, const Finding& finding);
+
+// Neither ends its row.
+void add_verdict_columns(CsvWriter& csv);
+void add_verdict_cells(const Verdict& verdict, std::size_t row, CsvWriter& csv);
 
 std::string verdict_as_csv(const Verdict& verdict);
 std::string verdict_as_json(const Verdict& verdict);

@@ -34,6 +34,12 @@ void EpochAccounts::read_history(const Archive& archive) {
   }
 }
 
+Location EpochAccounts::location_of(RelayIndex relay) const {
+  const Finding& finding = verdict_.findings[relay.value];
+  if (finding.status == Status::kVerified) return Location::kNear;
+  return driftway::location_of({.finding = finding, .proving = explainer_(relay).proving});
+}
+
 Account EpochAccounts::account_of(RelayIndex relay) const {
   const Audited& audited = verdict_.relays[relay.value];
   const Addresses& listed = context_.state.roster[relay.value].entry.description.addresses;

@@ -26,6 +26,7 @@ class EpochAccounts {
   const Verdict& verdict() const { return verdict_; }
   const std::optional<std::vector<WholeGroup>>& groups() const { return explainer_.groups; }
   Account account_of(RelayIndex relay) const;
+  Location location_of(RelayIndex relay) const;  // As of that account, and far quicker.
 
  private:
   struct ShortFinding {

@@ -36,6 +36,10 @@ class History(OperatorTest):
             node.wait_for(f"/v1/epochs/{died}/alarms.json", bool)
         with self.subTest("commands"):
             self.ask(ada, ben, mortal, died)
+        with self.subTest("a period"):
+            self.download(ben, died)
+        with self.subTest("an export"):
+            self.explain_offline(ben, died)
         with self.subTest("browser"):
             setting = {"PAGE": f"http://{ada.address}:{LOCAL_PORT}/", "HOSTILE_ID": HOSTILE_ID, "DIED": str(died)}
             script = Path(os.environ["BROWSER_TESTS"]) / "history.test.js"
@@ -78,6 +82,39 @@ class History(OperatorTest):
         self.assertIn("it is empty", failure("history", "epochs", "--country", "", *own))
         self.assertIn("no relay", failure("history", "relay", "nobody", *own))
         self.assertIn("no relay", failure("history", "round-trips", "--relay", "nobody", *own))
+
+    def download(self, node: Operator, died: int) -> None:
+        public, verdicts = ["--node", node.public_url], node.config.with_name("verdicts.csv")
+        dates = [row["closed_at"] for row in listed("epochs", "--from", died - 1, "--to", died, *public)]
+        trips = listed("round-trips", "--from", dates[0], "--to", dates[1], "--verdicts", verdicts, *public)
+        each = [listed("round-trips", "--epoch", epoch, *public) for epoch in (died - 1, died)]
+        self.assertEqual(trips, each[0] + each[1])
+        self.assertEqual({row["epoch"] for row in each[1]}, {str(died)})
+
+        rows = [row for row in csv.DictReader(verdicts.read_text().splitlines()) if row["epoch"] == str(died)]
+        self.assertEqual({row.pop("closed_at") for row in rows}, {dates[1]})
+        self.assertEqual([row.pop("location") for row in rows], ["near"] * 4 + ["unknown"])
+        sealed = run("recompute", "--genesis", self.genesis, "--epoch", died, "--format", "csv", *public).decode()
+        self.assertEqual(rows, [row | {"epoch": str(died)} for row in csv.DictReader(sealed.splitlines())])
+        self.assertEqual(listed("round-trips", "--from", "2020-01-01", "--to", "2020-01-01", *public), [])
+        self.assertIn("--from", failure("history", "round-trips", "--to", died, *public))
+
+    def explain_offline(self, node: Operator, died: int) -> None:
+        exported, checkpoint = node.config.with_name("exported"), node.config.with_name("checkpoint")
+        run("export", "--genesis", self.genesis, "--node", node.public_url, "--epoch", died, "--out", exported)
+        run("checkpoint", "--genesis", self.genesis, "--node", node.public_url, "--out", checkpoint)
+        for relay, trusted in (("ada", checkpoint), ("mortal", self.genesis)):
+            told = json.loads(run("explain", relay, "--file", exported, "--checkpoint", trusted, "--json"))
+            served = node.json(f"/v1/epochs/{died}/explanation?relay={relay}")
+            for field in ("finding", "witnesses", "proving", "location", "advice"):
+                self.assertEqual(told[field], served[field])
+        self.assertIn(b"Verified", run("explain", "ada", "--file", exported, "--checkpoint", checkpoint))
+
+        whole = exported.read_bytes()
+        for place in range(1, len(whole), len(whole) // 20):
+            exported.write_bytes(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :])
+            self.assertIn("fails the check", failure("explain", "ada", "--file", exported, "--checkpoint", checkpoint))
+        self.assertIn("--checkpoint", failure("explain", "ada", "--file", exported))
 
     def test_pages_of_groups_are_joined_and_are_all_of_one_epoch(self) -> None:
         class Node(http.server.BaseHTTPRequestHandler):

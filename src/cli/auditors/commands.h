@@ -46,7 +46,8 @@ struct ExplainOptions {
   std::string epoch = "latest";
   bool all = false;
   std::string format = "text";
-  StudyOptions study;  // With round trips, no node is asked.
+  std::filesystem::path file;  // With an export or a study's round trips, no node is asked.
+  StudyOptions study;
 };
 void run_explain(const ExplainOptions& options);
 void add_explain_command(CLI::App& program, decltype(&run_explain) explains = run_explain);

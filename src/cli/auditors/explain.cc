@@ -1,7 +1,8 @@
 #include <cmath>
 
 #include "api/explanation_json.h"
-#include "cli/auditors/commands.h"
+#include "cli/auditors/checked_export.h"
+#include "cli/auditors/log_command.h"
 #include "cli/common/program.h"
 #include "cli/common/terminal_text.h"
 #include "files/csv_writer.h"
@@ -171,6 +172,11 @@ std::string explanation_as_asked(const Json& explanation, const ExplainOptions& 
 void run_explain(const ExplainOptions& options) {
   if (!options.study.rtts.empty()) {
     return write_output(explanation_as_asked(explanation_in_study(options.study, options.relay), options));
+  }
+  if (!options.file.empty()) {
+    CheckedExport checked = checked_file(options.file, options.asked.checkpoint);
+    write_notice(summary_of(checked.outcome.statement));
+    return write_output(explanation_as_asked(explanation_in(std::move(checked), options.relay), options));
   }
   std::string text;
   options.asked.ask_in_turn(

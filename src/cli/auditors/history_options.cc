@@ -60,6 +60,9 @@ class HistorySubcommand {
     options_->query["page"] = "1";
     return *this;
   }
+  HistorySubcommand& verdicts() {
+    return text("--verdicts", options_->verdicts, "FILE", "Also write the same epochs' findings to this CSV file");
+  }
   HistorySubcommand& genesis() {
     app_->add_option_function<std::string>(
             "--genesis", [held = options_](const std::string& file) { held->genesis = file; },
@@ -117,7 +120,12 @@ void add_history_command(CLI::App& program) {
       .relay("--relay")
       .country()
       .epoch()
+      .period("A date, a UTC time or an epoch, in place of --epoch")
+      .verdicts()
       .genesis();
+  CLI::App& trips = *history.get_subcommand("round-trips");
+  trips.get_option("--epoch")->excludes("--from", "--to");
+  trips.get_option("--to")->needs("--from");
   history.group("Auditors");  // Last, or its subcommands would inherit it.
 }
 

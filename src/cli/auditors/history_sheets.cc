@@ -137,6 +137,24 @@ std::string scope_of(const NodesSheet& found) {
 
 }  // namespace
 
+ListedEpochs epochs_in_period(const HistoryOptions& options) {
+  const HistoryOptions period{.query = {{"from", options.query.at("from")}, {"to", options.query.at("to")}}};
+  const NodesSheet found = fullest_sheet(options.asked, "/v1/history/epochs.json" + query_text(period));
+  ListedEpochs listed;
+  for (const Json& row : found.sheet["rows"]) {
+    const Json epoch = row.value("epoch", Json());
+    if (!epoch.is_number_unsigned() || epoch > UINT32_MAX ||
+        (!listed.epochs.empty() && epoch <= listed.epochs.back().value))
+      throw Error("{} did not answer as a Driftway Audit node does", found.node);
+    listed.epochs.push_back({epoch.get<std::uint32_t>()});
+  }
+  // A node that is level lacks the epoch that it has only just sealed.
+  const bool lacks_only_the_last = found.epochs_missing == 1 && !listed.epochs.empty() &&
+                                   found.sheet.value("last_epoch", Json()) > listed.epochs.back().value;
+  listed.is_whole = !found.is_behind && (found.epochs_missing == 0 || lacks_only_the_last);
+  return listed;
+}
+
 void print_sheet(const HistoryOptions& options, const std::string& asked_path) {
   NodesSheet found = fullest_sheet(options.asked, asked_path + ".json" + query_text(options));
   const std::string path = found.is_behind ? client::held_path(asked_path) : asked_path;

@@ -24,6 +24,9 @@ void add_explain_command(CLI::App& program, decltype(&run_explain) explains) {
   explain.option("relay", options.relay, "RELAY", "Its id in Driftway's directory, or its IP address")->required();
   options.asked.add_options(*explain.app);
   explain.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
+  explain.option("--file", options.file, "FILE", "Or check the output of export against --checkpoint, and ask nobody")
+      ->needs("--checkpoint")
+      ->excludes("--epoch");
   explain.app->add_flag("--all", options.all, "List every partner, and not only the weightiest");
   explain.option("--format", options.format, "", "Of what is printed")->check(CLI::IsMember({"text", "csv", "json"}));
   explain.app->add_flag_callback(

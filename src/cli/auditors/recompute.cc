@@ -65,16 +65,16 @@ std::optional<TrustedCommittee> checkpoint_of(const LogOptions& options, const G
   return trusted;
 }
 
-EpochExport checked_export_of(const Source& source, const std::shared_ptr<const Network>& network,
-                              const std::optional<TrustedCommittee>& trusted) {
+CheckedExport checked_export_of(const Source& source, const std::shared_ptr<const Network>& network,
+                                const std::optional<TrustedCommittee>& trusted) {
   EpochExport exported = export_epoch(network, *source.archive, source.epoch, show_progress);
-  const Outcome outcome = recompute(network, exported);
+  Outcome outcome = recompute(network, exported);
   if (trusted) check_against_checkpoint(*network, *source.archive, *trusted, outcome.statement);
-  return exported;
+  return {network, std::move(exported), std::move(outcome)};
 }
 
 std::string export_current(const LogOptions& options, const std::shared_ptr<const Network>& network) {
-  const EpochExport exported = checked_export_of(open_source(options, network), network, {});
+  const EpochExport exported = checked_export_of(open_source(options, network), network, {}).exported;
   write_file_atomically(options.out, text_of(encode(exported)));
   return summary_of(exported.record.seal.statement);
 }
@@ -102,9 +102,9 @@ void run_recompute(const LogOptions& options) {
   });
 }
 
-EpochExport checked_export(const Egress& egress, const LogOptions& options,
-                           const std::shared_ptr<const Network>& network,
-                           const std::optional<TrustedCommittee>& trusted) {
+CheckedExport checked_export(const Egress& egress, const LogOptions& options,
+                             const std::shared_ptr<const Network>& network,
+                             const std::optional<TrustedCommittee>& trusted) {
   need_rules(network->genesis.first_rules());
   return checked_export_of(open_node(egress, options, network), network, trusted);
 }
