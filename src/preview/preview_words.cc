@@ -13,7 +13,8 @@ std::string likely_cause(const Finding& finding) {
       return "Its round trips would leave a place 1,000 km away possible. It needs a quicker line, or a place nearer "
              "to witnesses.";
     case Reason::kContested:
-      return "The relays around it are in dispute or missing, and witnesses elsewhere could not prove it.";
+      return "Its round trips may be quick enough, but the rule would not believe it: the relays around it are in "
+             "dispute, or liars look as it would.";
     case Reason::kOtherCountry:
       return "Its round trips would rule out the country that it claims.";
     default:
@@ -50,7 +51,7 @@ std::vector<std::string> summary_of(const Prospect& prospect, const Preview& pre
         fmt::format("It has {} to spare on each round trip, for a provider that routes worse than expected.", spare));
   }
   summary.emplace_back(
-      "The log cannot show how your provider routes, so without your own pings about one preview in ten is wrong.");
+      "The log cannot show how your provider routes, so without your own pings up to one preview in ten is wrong.");
   return summary;
 }
 

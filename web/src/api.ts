@@ -85,6 +85,7 @@ export interface Witness extends Place, Expected {
   rtt_ms: number | null;
   own_rtt_ms: number | null;
   earlier_rtt_ms: number | null;
+  needed_ms: number | null;
   weight: number;
   vote: "for" | "against" | "cannot tell" | "not believed" | "not asked" | "no report";
 }
@@ -115,6 +116,9 @@ export interface Explanation extends VerdictId {
   at_address: Finding[];
   offered: boolean | null;
   has_proof: boolean;
+  location: "near" | "far" | "likely-far" | "unknown";
+  /** Null before version 5 of the rule, which had a vote in its place. */
+  proving: { step: string; epochs_left: number } | null;
   witnesses: Witness[];
   rivals: Rival[];
   group: Group | null;

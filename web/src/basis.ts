@@ -10,16 +10,15 @@ export type Grade = (typeof GRADES)[number];
 
 export const GRADE_NAMES: Record<Grade, string> = {
   verified: "verified by other places",
-  vouched: "verified only by its own town, group or record",
+  vouched: "verified only by its own town or its record",
   unverified: "unverified",
   rejected: "rejected",
 };
 
 export function basisOf({ status, reason, basis }: Judged): string {
   if (status !== "verified") return "";
-  if (reason === "carried-over") return "its record";
   if (basis === "proven") return "proven";
-  return basis === null ? "its group" : basis === "own-town" ? "own town only" : "other places";
+  return basis === null || reason === "carried-over" ? "its record" : basis === "own-town" ? "own town only" : "other places";
 }
 
 export const gradeOf = (relay: Judged): Grade =>

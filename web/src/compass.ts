@@ -1,4 +1,4 @@
-// The world around one claim, with true distances and bearings from it. The rule's rival places lie on its rings.
+// The world around one claim, with true distances and bearings from it. Version 4's rival places lie on its rings.
 import { geoAzimuthalEquidistant, geoCircle, geoPath, type GeoPermissibleObjects } from "d3-geo";
 import type { Explanation, Finding, Place, Rival } from "./api";
 import { html, svg, whenSized } from "./dom";
@@ -7,6 +7,7 @@ import { percent, whole } from "./format";
 import { badge, mark } from "./marks";
 import { witnessLegend, witnessMarks } from "./witness-marks";
 
+const FALSE_KM = 1000;
 const LEAST_REACH_KM = 2050;
 const MOST_REACH_KM = 19_900;
 const DETAILED_WITHIN_KM = 3000;
@@ -57,7 +58,7 @@ function drawing(
   };
 
   const parts: SVGElement[] = [svg("path", { class: "land", d: (land && path(land)) ?? "" })];
-  for (const km of new Set(explanation.rivals.map((rival) => rival.distance_km))) {
+  for (const km of new Set([FALSE_KM, ...explanation.rivals.map((rival) => rival.distance_km)])) {
     parts.push(svg("circle", { class: "ring", cx: x, cy: y, r: km * pxPerKm }));
     if (km * pxPerKm > 70)
       parts.push(svg("text", { x, y: y + km * pxPerKm + 16, "text-anchor": "middle" }, `${whole(km)} km`));
@@ -88,7 +89,7 @@ export function compass(explanation: Explanation, finding: Finding): HTMLElement
   const canvas = svg("svg", {
     class: "compass",
     role: "img",
-    "aria-label": "Map of the claim, the estimate, the witnesses and the far places tried.",
+    "aria-label": "Map of the claim, the estimate and the witnesses.",
   });
   whenSized(canvas, (width, height) => {
     void borders(reachOf(finding) < DETAILED_WITHIN_KM ? "50m" : "110m").then((land) =>
@@ -104,8 +105,9 @@ export function compass(explanation: Explanation, finding: Finding): HTMLElement
       "figcaption",
       {},
       ...witnessLegend(),
-      badge("closed", "far place that its own witnesses rule out"),
-      badge("open", "one that they do not"),
+      ...(explanation.rivals.length === 0
+        ? []
+        : [badge("closed", "far place that its own witnesses rule out"), badge("open", "one that they do not")]),
       estimateOf(finding) ? "The shaded circle is the estimate." : "",
     ),
   );

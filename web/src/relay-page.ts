@@ -10,8 +10,18 @@ import { plot } from "./plot";
 import { relayCard } from "./timeline-views";
 import { witnessTable } from "./witness-marks";
 
-function proofOf({ finding, group, has_proof }: Explanation): [value: string, note: string] {
-  if (finding?.status !== "verified") return ["None", "It is not verified"];
+const LOCATIONS = {
+  near: "It is not verified",
+  far: "It is not at its claim",
+  "likely-far": "It is likely far from its claim",
+  unknown: "The audit cannot tell where it is",
+};
+
+function proofOf({ finding, group, has_proof, location, proving }: Explanation): [value: string, note: string] {
+  if (proving?.step.endsWith("refused")) return ["Not believed", LOCATIONS[location]];
+  if (finding?.status !== "verified") return ["None", LOCATIONS[location]];
+  if (proving?.step === "earlier-proof") return ["Earlier", `It lasts for ${counted(proving.epochs_left, "more epoch")}`];
+  if (proving && !finding.within_km) return ["Loose", "Its other times put it farther off"];
   if (finding.reason === "carried-over") return ["Its record", "Not proved in this epoch"];
   if (!has_proof || !finding.within_km) return ["None of its own", "It stands with its group"];
   const within = `Within ${whole(finding.within_km)} km`;
@@ -34,7 +44,13 @@ function facts(explanation: Explanation, finding: Finding): HTMLElement {
     estimate
       ? fact("Estimate", `± ${whole(estimate.km)} km`, `Around ${coordinates(estimate)}`)
       : fact("Estimate", "None", "The round trips give no position"),
-    fact("Score", percent(finding.score), "Of the vote, in which half a witness always counts against"),
+    fact(
+      "Score",
+      percent(finding.score),
+      explanation.proving
+        ? "The fitted part's belief in a proved claim, which needs over half"
+        : "Of the vote, in which half a witness always counts against",
+    ),
     fact(
       "Margin",
       margin > 0 ? whole(margin) : "None",
@@ -94,7 +110,9 @@ function dispute(explanation: Explanation): HTMLElement[] {
   }
   if (!group || !(contested || group.dissenters.length > 0)) return [];
   const against = witnesses.filter(({ vote }) => contested && vote === "against").map(({ id }) => id);
-  const outcome = group.refused
+  const outcome = explanation.proving
+    ? `Its town is ${group.refused ? "split, so only other towns can prove it" : "not split"}.`
+    : group.refused
     ? "Its group is refused."
     : `Its group stands${contested ? ", but does not speak for this relay" : ""}.`;
   const sides = [
@@ -147,8 +165,9 @@ export function relayPage(explanation: Explanation, back: string): HTMLElement[]
   if (!finding) return [intro, explanation.at_address.length > 0 ? relaysAtAddress(explanation) : advice];
 
   advice.append(html("h2", {}, "History, by epoch"), historyList(explanation));
-  const question =
-    rivals.length === 0
+  const question = explanation.proving
+    ? "A near witness is for the claim if it got an answer within the time needed."
+    : rivals.length === 0
       ? "The claim was not put to the vote."
       : `Each votes on whether the relay answered too fast to be at the far place that was least ruled out: ${rivals[0].place}.`;
   return [

@@ -64,7 +64,14 @@ export function witnessTable(explanation: Explanation): HTMLElement {
         key: (row) => row.typical_ms,
         cell: (row) => `${millis(row.fastest_ms)} to ${millis(row.slow_ms)} ms`,
       },
-      { title: "Weight", style: "number wide", key: ({ weight }) => weight, cell: ({ weight }) => percent(weight) },
+      explanation.proving
+        ? {
+            title: "Needed",
+            style: "number wide",
+            key: (row) => row.needed_ms ?? 0,
+            cell: (row) => (row.needed_ms === null ? "–" : `${millis(row.needed_ms)} ms`),
+          }
+        : { title: "Weight", style: "number wide", key: ({ weight }) => weight, cell: ({ weight }) => percent(weight) },
       {
         title: "Vote",
         key: ({ vote }) => vote,
