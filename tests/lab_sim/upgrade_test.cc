@@ -10,19 +10,19 @@ constexpr RuleVersion kOld = kOldestRules;
 
 void go_back(Machine& node) {
   RuleBook old_rules = node.installation.network->rules;
-  old_rules.versions.resize(kOld.value);
+  old_rules.versions.resize(node.installation.network->genesis.first_rules().value);
   node.installation.network = std::make_shared<const Network>(node.installation.network->genesis, old_rules);
 }
 
 class NewRules : public testing::Test {
  protected:
-  explicit NewRules(std::uint32_t seats = 16)
+  explicit NewRules(std::uint32_t seats = 16, RuleVersion from = kOld)
       : scene({.honest_nodes = 20,
                .honest_relays = 20,
                .seats = seats,
                .term_epochs = 8,
-               .first_rules = kOld,
-               .last_rules = kOld + 1}) {}
+               .first_rules = from,
+               .last_rules = from + 1}) {}
 
   // Of 20 relays, the last `stragglers` lack the new rules, and `dying` others die after they have signalled.
   void begin_notice(Host stragglers, std::size_t dying) {
@@ -202,6 +202,47 @@ TEST_F(NewRules, WaitOnceOverAQuarterOfThePoolHaveDiedInThatEpoch) {
   kill_some_that_signalled(5);
   scene.run_epochs(4);
   EXPECT_EQ(scene.state().rules, kOld);
+}
+
+// From version 5 on the last block must bear the draw out, so what stalls the switch from version 4 only puts one off.
+class LaterRules : public NewRules {
+ protected:
+  static constexpr RuleVersion kFrom = kFirstRulesWithAttendance;
+
+  LaterRules() : NewRules(16, kFrom) {}
+};
+
+TEST_F(LaterRules, WaitForRelaysThatGoBackInTheLastEpoch) {
+  begin_notice(0, 0);
+  scene.run_epochs(5);
+  ASSERT_EQ(scene.open_epoch(), Epoch{7});
+  const std::vector<Machine*> sent_back = send_back_some_of_the_living(12);
+  scene.run_epochs(3);
+  EXPECT_EQ(scene.state().rules, kFrom);
+  for (Machine* node : sent_back) {
+    node->installation.network = upgraded;
+    node->restart();
+  }
+  scene.run_epochs(6);
+  EXPECT_EQ(scene.state().rules, kFrom + 1);
+}
+
+TEST_F(LaterRules, WaitIfAQuarterAreDeadAndAQuarterGoBackJustAsReportsAreDue) {
+  begin_notice(0, 5);
+  scene.run_epochs(4);
+  const std::vector<Machine*> sent_back = send_back_some_of_the_living(5);
+  for (Machine* node : sent_back) node->kill();
+  scene.run_to_close(-Timeouts(scene.simulation.shape.epoch_length).report_slack);
+  for (Machine* node : sent_back) node->start();
+  scene.run_epochs(4);
+  EXPECT_EQ(scene.record({6}).block.value().header.reports, 10);
+  EXPECT_EQ(scene.state().rules, kFrom);
+}
+
+TEST_F(LaterRules, DoNotWaitForAFifthThatLackThem) {
+  begin_notice(4, 0);
+  scene.run_epochs(6);
+  EXPECT_EQ(scene.state().rules, kFrom + 1);
 }
 
 class NewRulesWithFewReports : public NewRules, public testing::WithParamInterface<std::uint32_t> {
