@@ -24,10 +24,13 @@ auto timed(std::string_view step, Work work) {
   }
 }
 
-void time_steps(std::uint32_t relays) {
+void time_steps(std::uint32_t relays, RuleVersion rules) {
   const Scenario truth = first_scenario({.family = "calm", .relays = relays, .fixed_roster = true});
-  testing::Chain chain(genesis_of(truth));
+  Genesis genesis = genesis_of(truth);
+  genesis.format = genesis_format(rules);
+  testing::Chain chain(genesis);
   chain.close();
+  chain.close(measured_body(chain, truth));  // So that each relay has a past.
   const Context& context = *chain.context;
   const Block block = make_block(context, measured_body(chain, truth));
   BySection<Bitmap> pooled;
@@ -40,17 +43,21 @@ void time_steps(std::uint32_t relays) {
     check_matched_block(context, block, pooled);
     return true;
   });
+  timed("check it from scratch", [&] {
+    check_matched_block(context, block, {});
+    return true;
+  });
   const Bytes encoded = timed("encode it", [&] { return encode(block); });
   const Bytes packed = timed("pack it", [&] { return pack_value({Table::kBlock}, encoded); });
   const Measurements measurements = timed("read the reports", [&] { return measurements_of(context, block.body); });
   const Assessment judgement = timed("judge", [&] { return judgement_of(context, measurements).judgement; });
   const Ruling ruling = timed("make verdict and state", [&] { return rule_on(context, block, judgement); });
   timed("hash the verdict", [&] { return verdict_hash(ruling.verdict); });
-  timed("hash the state", [&] { return ruling.next.hash(); });
-  const Bytes state = timed("encode the state", [&] { return encode(ruling.next); });
+  const State next = timed("conclude", [&] { return conclude(context, block.header, ruling, {}).next; });
+  const Bytes state = timed("encode the state", [&] { return encode(next); });
   timed("pack the state", [&] { return pack_value({Table::kState}, state); });
   timed("pack the verdict", [&] { return pack_value({Table::kVerdict}, ruling.verdict); });
-  timed("open the next epoch", [&] { return std::make_unique<Context>(chain.network, ruling.next); });
+  timed("open the next epoch", [&] { return std::make_unique<Context>(chain.network, next); });
   fmt::print("Bytes: block {}, packed {}, state {}, verdict {}\n", encoded.size(), packed.size(), state.size(),
              ruling.verdict.size());
 }
@@ -59,8 +66,10 @@ void time_steps(std::uint32_t relays) {
 }  // namespace driftway
 
 int main(int count, char** arguments) try {
-  if (count != 2) throw driftway::Error("usage: close_path RELAYS");
-  driftway::time_steps(std::stoul(arguments[1]));
+  if (count < 2 || count > 3) throw driftway::Error("usage: close_path RELAYS [RULES]");
+  const driftway::RuleVersion rules{
+      static_cast<std::uint16_t>(count == 3 ? std::stoul(arguments[2]) : driftway::kNewestRules.value)};
+  driftway::time_steps(std::stoul(arguments[1]), rules);
 } catch (const std::exception& failure) {
   std::fprintf(stderr, "%s\n", failure.what());
   return 1;
