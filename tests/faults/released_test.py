@@ -245,6 +245,7 @@ class UpgradedTest(Released):
         need(lambda: self.get(f"{url}/v1/status"), "an answer")
         for epoch, expected in json.loads((self.folder / "explained.txt").read_text()).items():
             explained = json.loads(run(PROGRAM, "explain", "relay-00000", "--node", url, "--epoch", epoch, "--json"))
+            expected["witnesses"] = [each | {"needed_ms": None, "mute": None} for each in expected["witnesses"]]
             for field in ("finding", "witnesses", "rivals"):
                 self.assertEqual(explained[field], expected[field], f"{field} of epoch {epoch}")
             self.assertIn("Witnesses", run(PROGRAM, "explain", "relay-00000", "--node", url, "--epoch", epoch))
