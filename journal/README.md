@@ -86,6 +86,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [preview](preview.md): Ask the rule itself whether a place would be verified.
 - [csv](csv.md): One CSV reader for the whole product.
 - [wrong-units](wrong-units.md): Refuse a study whose times are in the wrong unit.
+- [packages](packages.md): The client in WebAssembly and Rust, and the page's check of the seal.
 - [page](page.md): Where an explanation comes from.
 
 ### Testing

@@ -1,0 +1,43 @@
+// The package in a browser or a worker.
+import { Client, type Options, type Store } from "./client.js";
+
+export * from "./common.js";
+
+const SHELF = "state";
+
+function resultOf<Result>(request: IDBRequest<Result>): Promise<Result> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error ?? new Error("IndexedDB failed"));
+  });
+}
+
+/** Tabs may share it, since each update is one transaction. */
+function storeAt(name: string): Store {
+  return {
+    async update(change) {
+      const opening = indexedDB.open(name);
+      opening.onupgradeneeded = () => opening.result.createObjectStore(SHELF);
+      const database = await resultOf(opening);
+      try {
+        const transaction = database.transaction(SHELF, "readwrite", { durability: "strict" });
+        const shelf = transaction.objectStore(SHELF);
+        const state = change(await resultOf(shelf.get(SHELF) as IDBRequest<Uint8Array | undefined>));
+        if (state) shelf.put(state, SHELF);
+        await new Promise((resolve, reject) => {
+          transaction.oncomplete = resolve;
+          transaction.onabort = () => reject(transaction.error ?? new Error("IndexedDB failed"));
+        });
+      } finally {
+        database.close();
+      }
+    },
+  };
+}
+
+/** Starts from the bytes of a checkpoint, and from the state if there is one. It downloads nothing yet. */
+export function open(checkpoint: Uint8Array | ArrayBuffer, options: Options): Promise<Client> {
+  const defaults = { httpsOnly: globalThis.origin?.startsWith("https:") && options?.fetch === undefined };
+  // A browser sends every request the way that its user has set.
+  return Client.open(checkpoint, options, { storeAt, checkWayTo: () => undefined, defaults });
+}

@@ -1,0 +1,233 @@
+// Carries out what the core asks for. Every check, and every choice of a mirror or a relay, is the core's.
+import { Choice, type Filter } from "./choice.js";
+import { bytesOf, Core, type Pointer, settingsOf } from "./core.js";
+import { Download, type Fetch } from "./download.js";
+import { CODES, DriftwayError, wordsOf } from "./error.js";
+
+/** Keeps the state, which is what refuses a rollback and keeps the checkpoint young. */
+export interface Store {
+  /**
+   * Calls `change` with what is kept, if anything, and keeps what it returns, if anything, durably and in one step.
+   * If `change` throws, it rejects with that.
+   */
+  update(change: (kept: Uint8Array | undefined) => Uint8Array | undefined): Promise<void>;
+}
+
+export interface Options {
+  /** A file's path in Node, a database's name in a browser, or your own store. With null, nothing outlasts the client. */
+  state: string | Store | null;
+  /** URLs to ask in place of the network's mirrors. */
+  from?: string | readonly string[];
+  /** Makes every request, such as through a proxy or over a circuit. */
+  fetch?: Fetch;
+  /** Whether that `fetch` takes a proxy or a circuit, so that sound mirrors are slower. */
+  proxied?: boolean;
+  /** Of the network's mirrors, ask only those with HTTPS. It is the default on an HTTPS page, which can reach no others. */
+  httpsOnly?: boolean;
+  /** Seconds that a source may stall, 20 by default. */
+  timeout?: number;
+  /** Hours, up to 24, for which to go on with an expired verdict if no source has a later one. */
+  allowExpired?: number;
+}
+
+/** @internal What differs between Node and a browser. */
+export interface Platform {
+  storeAt(name: string): Store;
+  /** Throws if the standard `fetch` would not send this request the way that the user chose. */
+  checkWayTo(url: string): void;
+  defaults: Partial<Options>;
+}
+
+const [DONE, GET, DROP] = [0, 1, 2];
+const LONGEST_NAP_MS = 60_000; // A timer stands still while the machine sleeps, and the clock does not.
+
+const unixSeconds = (): bigint => BigInt(Math.floor(Date.now() / 1000));
+
+/** Until the time is up, the signal comes, or one of `sooner` settles. */
+async function nap(ms: number, signal?: AbortSignal, sooner: Promise<void>[] = []): Promise<void> {
+  let wake = (): void => undefined;
+  const woken = new Promise<void>((resolve) => (wake = resolve));
+  const timer = setTimeout(wake, ms);
+  signal?.addEventListener("abort", wake);
+  await Promise.race([woken, ...sooner]);
+  signal?.removeEventListener("abort", wake);
+  clearTimeout(timer);
+}
+
+export class Client {
+  readonly #core: Core;
+  readonly #handle: Pointer;
+  readonly #store: Store | null;
+  readonly #fetch: Fetch;
+  readonly #checkWayTo: (url: string) => void;
+  #queue: Promise<unknown> = Promise.resolve();
+  #unsaved?: DriftwayError;
+
+  private constructor(core: Core, store: Store | null, fetch: Fetch | undefined, platform: Platform) {
+    this.#core = core;
+    this.#handle = core.call((exports) => exports.driftway_new());
+    this.#store = store;
+    this.#fetch = fetch ?? ((url, init) => globalThis.fetch(url, init));
+    this.#checkWayTo = fetch ? () => undefined : (url) => platform.checkWayTo(url);
+  }
+
+  /** @internal */
+  static async open(checkpoint: Uint8Array | ArrayBuffer, options: Options, platform: Platform): Promise<Client> {
+    const trusted = bytesOf(checkpoint, "the checkpoint");
+    const { state, fetch, from, ...others } = { ...platform.defaults, ...options };
+    if (state === undefined || state === "") {
+      throw new DriftwayError("BAD_ARGUMENT", "`state` must say where to keep the state, or be null");
+    }
+    if (fetch !== undefined && typeof fetch !== "function")
+      throw new DriftwayError("BAD_ARGUMENT", "`fetch` is no function");
+    const core = await Core.start();
+    const client = new Client(core, typeof state === "string" ? platform.storeAt(state) : state, fetch, platform);
+    const named = [from ?? []].flat();
+    // An empty list goes on as an empty value, which is refused: it must not come to mean any mirror at all.
+    if (from !== undefined && named.length === 0) named.push("");
+    const settings = [...named.map((url): [string, string] => ["from", url]), ...settingsOf(others)];
+    core.call((exports) => {
+      client.#check(exports.driftway_configure(client.#handle, ...core.lendSettings(settings)));
+      client.#check(exports.driftway_load_bytes(client.#handle, core.lendBytes(trusted), trusted.length));
+    });
+    named.forEach(client.#checkWayTo);
+    await client.#exchangeState(false);
+    return client;
+  }
+
+  /** Gets the current verdict, and saves the state. It rejects unless the client then has a verdict that it may use. */
+  refresh({ signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    const refreshed = this.#queue.then(async () => {
+      try {
+        await this.#step(signal);
+      } finally {
+        await this.#exchangeState(true);
+      }
+    });
+    this.#queue = refreshed.catch(() => undefined);
+    return refreshed;
+  }
+
+  /** What the user should know of the last refresh, such as mirrors that lied, or a restart of the network. */
+  get notices(): string[] {
+    const text = this.#core.call((exports) => this.#core.text(exports.driftway_notices(this.#handle)));
+    return text.split("\n").filter(Boolean);
+  }
+
+  /** When to refresh next. It is drawn anew at each call, since a fixed minute would mark you. */
+  planRefresh(): Date {
+    return this.#core.call((exports) => {
+      const when = this.#core.lendRoom();
+      this.#check(exports.driftway_plan_refresh(this.#handle, this.#core.lendEntropy(), unixSeconds(), when));
+      return this.#core.fields(when).time();
+    });
+  }
+
+  /** Refreshes now and then as planned, until the signal. It yields after each refresh, with its error if it failed. */
+  async *follow({ signal }: { signal?: AbortSignal } = {}): AsyncGenerator<DriftwayError | undefined, void> {
+    const isWanted = (): boolean => !signal?.aborted;
+    while (isWanted()) {
+      const failure = await this.refresh({ signal }).then(
+        () => undefined,
+        (error: DriftwayError) => error,
+      );
+      if (!isWanted()) return;
+      const due = this.planRefresh().getTime();
+      yield failure;
+      while (isWanted() && Date.now() < due) await nap(Math.min(due - Date.now(), LONGEST_NAP_MS), signal);
+    }
+  }
+
+  /** The relays that pass, without waiting. It throws if there are none, or no valid verdict: use no relay then. */
+  choose(filter: Filter = {}): Choice {
+    if (this.#unsaved) throw this.#unsaved;
+    const core = this.#core;
+    const settings = settingsOf(filter);
+    return core.call((exports) => {
+      const choice = core.lendRoom();
+      this.#check(exports.driftway_choose_at(this.#handle, ...core.lendSettings(settings), unixSeconds(), choice));
+      return new Choice(core, core.fields(choice).u32());
+    });
+  }
+
+  async #step(signal?: AbortSignal): Promise<void> {
+    const core = this.#core;
+    const downloads = new Map<number, Download>();
+    core.call((exports) => this.#check(exports.driftway_begin_refresh(this.#handle, core.lendEntropy())));
+    try {
+      for (;;) {
+        if (signal?.aborted) throw new DriftwayError("CANCELLED", "it was cancelled", { cause: signal.reason });
+        for (const [number, download] of downloads) if (this.#report(number, download)) downloads.delete(number);
+        const { kind, number, url, mostBytes, waitMs } = this.#nextAction();
+        if (kind === DONE) return;
+        if (kind === GET) {
+          this.#checkWayTo(url);
+          downloads.set(number, new Download(this.#fetch, url, mostBytes));
+        } else if (kind === DROP) {
+          downloads.get(number)?.drop();
+          downloads.delete(number);
+        } else {
+          const endings = Array.from(downloads.values(), ({ ended }) => ended);
+          await nap(waitMs, signal, endings);
+        }
+      }
+    } finally {
+      for (const download of downloads.values()) download.drop();
+    }
+  }
+
+  #nextAction(): { kind: number; number: number; url: string; mostBytes: number; waitMs: number } {
+    const core = this.#core;
+    return core.call((exports) => {
+      const action = core.lendRoom();
+      this.#check(
+        exports.driftway_step(this.#handle, BigInt(Date.now()), BigInt(Math.floor(performance.now())), action),
+      );
+      const { u32, text } = core.fields(core.fields(action).u32());
+      return { kind: u32(), number: u32(), url: text(), mostBytes: u32(), waitMs: u32() };
+    });
+  }
+
+  /** Returns whether the download has ended. */
+  #report(number: number, { receivedBytes, statedBytes, answer }: Download): boolean {
+    const core = this.#core;
+    return core.call((exports) => {
+      this.#check(exports.driftway_progress(this.#handle, number, receivedBytes, BigInt(statedBytes)));
+      if (!answer) return false;
+      const { status, retryAfter, body } = answer;
+      const pause = retryAfter === null ? 0 : core.lendText(retryAfter);
+      this.#check(exports.driftway_deliver(this.#handle, number, status, pause, core.lendBytes(body), body.length));
+      return true;
+    });
+  }
+
+  /** Takes in what other runs have saved meanwhile, so that none is ever set back. */
+  async #exchangeState(saves: boolean): Promise<void> {
+    const core = this.#core;
+    try {
+      await this.#store?.update((stored) => {
+        const kept = stored && bytesOf(stored, "the state");
+        return core.call((exports) => {
+          if (kept) {
+            this.#check(exports.driftway_resume_bytes(this.#handle, core.lendBytes(kept), kept.length, unixSeconds()));
+          }
+          if (!saves) return undefined;
+          const state = core.lendRoom();
+          this.#check(exports.driftway_save(this.#handle, state));
+          const { u32 } = core.fields(state);
+          return core.copy(u32(), u32());
+        });
+      });
+      this.#unsaved = undefined;
+    } catch (cause) {
+      const words = cause instanceof DriftwayError ? cause.message : wordsOf(cause);
+      throw (this.#unsaved = new DriftwayError("BAD_FILE", `the state cannot be read or saved: ${words}`, { cause }));
+    }
+  }
+
+  #check(code: number): void {
+    if (code === 0) return;
+    const message = this.#core.call((exports) => this.#core.text(exports.driftway_error(this.#handle)));
+    throw new DriftwayError(CODES[code - 1] ?? "FAILED", message);
+  }
+}

@@ -1,0 +1,142 @@
+// What the package adds to the core: downloads, the state's file and the way out. The mirrors are on loopback.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, mock, test, type TestContext } from "node:test";
+import { type Filter, open, type Options } from "driftway-audit";
+import { CASES, fileOf } from "./vectors.js";
+
+const valueOf = (wanted: string): string =>
+  CASES.get("choices")!
+    .find(([verb]) => verb === wanted)!
+    .at(-1)!;
+const [CHECKPOINT, VERDICT] = [fileOf(valueOf("load")), fileOf(valueOf("serve"))];
+const folder = mkdtempSync(join(tmpdir(), "driftway-"));
+after(() => rmSync(folder, { recursive: true }));
+mock.method(Date, "now", () => 1000 * Number(valueOf("now")));
+
+const honest: RequestListener = (_, response) => response.end(VERDICT);
+
+async function mirror(context: TestContext, answer: RequestListener): Promise<string> {
+  const server = createServer(answer).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+const client = (options: Partial<Options>) => open(CHECKPOINT, { state: null, ...options });
+
+await test("a silent mirror is passed, and its connection is closed", async (context) => {
+  let closed!: Promise<unknown>;
+  const silent = await mirror(context, (request) => void (closed = once(request.socket, "close")));
+  const asking = await client({ from: [silent, await mirror(context, honest)] });
+  await asking.refresh();
+  await closed;
+  const [relay] = asking.choose({ country: "CH" });
+  assert.deepEqual([relay.country, relay.status, Math.round(relay.claimedLatitude)], ["CH", "verified", 47]);
+});
+
+await test("an endless answer is broken off, and a redirect is not followed", async (context) => {
+  const endless = await mirror(context, (_, response) => {
+    const more = (): unknown => response.write(Buffer.alloc(1 << 20), (error) => error ?? more());
+    more();
+  });
+  const elsewhere = await mirror(context, honest);
+  const moved = await mirror(context, ({ url }, response) =>
+    response.writeHead(302, { Location: elsewhere + url }).end(),
+  );
+  await assert.rejects((await client({ from: endless })).refresh(), { code: "NO_VERDICT", message: /longer than/ });
+  await assert.rejects((await client({ from: moved })).refresh(), { code: "NO_VERDICT", message: /redirect/ });
+});
+
+await test("a password is sent, and never shown", async (context) => {
+  const url = await mirror(context, (request, response) =>
+    request.headers.authorization === `Basic ${btoa("me:p@ss")}`
+      ? honest(request, response)
+      : response.writeHead(401).end(),
+  );
+  await (await client({ from: url.replace("//", "//me:p%40ss@") })).refresh();
+  const refused = (await client({ from: url.replace("//", "//me:secret@") })).refresh();
+  await assert.rejects(refused, ({ message }: Error) => message.includes("401") && !message.includes("secret"));
+});
+
+await test("a signal ends a refresh and a follower, and the client goes on", async (context) => {
+  const control = new AbortController();
+  const url = await mirror(context, (...asked) => (control.signal.aborted ? honest(...asked) : control.abort()));
+  const asking = await client({ from: url });
+  await assert.rejects(asking.refresh({ signal: control.signal }), { code: "CANCELLED" });
+  const following = new AbortController();
+  const errors = [];
+  for await (const error of asking.follow({ signal: following.signal })) {
+    errors.push(error);
+    setTimeout(() => following.abort(), 50);
+  }
+  assert.deepEqual(errors, [undefined]);
+  assert.equal(asking.choose({ country: "DE" }).pick().country, "DE");
+});
+
+await test("the state's file brings the verdict back, and a damaged one is left alone", async (context) => {
+  const state = join(folder, "new", "state");
+  await (await client({ state, from: await mirror(context, honest) })).refresh();
+  assert.deepEqual(readdirSync(join(folder, "new")), ["state"]);
+  assert.equal((await client({ state })).choose({ country: "IS" }).count, 8);
+  const damaged = readFileSync(state).subarray(0, -1);
+  writeFileSync(state, damaged);
+  await assert.rejects(client({ state }), { code: "BAD_FILE" });
+  assert.deepEqual(readFileSync(state), damaged);
+});
+
+await test("a verdict that cannot be saved is not used", async (context) => {
+  const state = join(folder, "blocked");
+  const asking = await client({ state, from: await mirror(context, honest) });
+  mkdirSync(state);
+  await assert.rejects(asking.refresh(), { code: "BAD_FILE" });
+  assert.throws(() => asking.choose(), { code: "BAD_FILE" });
+  rmSync(state, { recursive: true });
+  await asking.refresh();
+  assert.ok(asking.choose().count > 0);
+});
+
+await test("no mistake loosens a filter or widens the sources", async (context) => {
+  const asking = await client({ from: await mirror(context, honest) });
+  await asking.refresh();
+  const filters = [{ countries: "IS" }, { country: [] }, { country: "" }, { country: null }, { notIn: "US\0" }];
+  for (const filter of [...filters, "IS", 7, null, new Map([["country", "IS"]]), Promise.resolve({})]) {
+    assert.throws(() => asking.choose(filter as Filter), { code: "BAD_ARGUMENT" }, JSON.stringify(filter));
+  }
+  for (const options of [
+    { from: [] },
+    { from: null },
+    { proxy: "127.0.0.1:1" },
+    { state: undefined },
+    { fetch: null },
+  ]) {
+    await assert.rejects(client(options as Partial<Options>), { code: "BAD_ARGUMENT" }, JSON.stringify(options));
+  }
+  await assert.rejects(open("checkpoint.bin" as never, { state: null }), { code: "BAD_ARGUMENT" });
+  await assert.rejects(open(VERDICT, { state: null }), { code: "BAD_FILE" });
+});
+
+await test("nothing goes around a proxy variable, or to an onion, but by the caller's own fetch", async (context) => {
+  const answer = () => Promise.resolve(new Response(VERDICT));
+  const sent = context.mock.method(globalThis, "fetch", answer).mock;
+  const { env } = process;
+  context.after(() => (process.env = env));
+  process.env = {};
+  await assert.rejects(client({ from: "http://mirror.ONION." }), /needs Tor/);
+  for (const name of ["https_proxy", "HTTP_PROXY", "All_Proxy", "socks5_proxy"]) {
+    process.env = { [name]: "127.0.0.1:1" };
+    await assert.rejects(client({ from: "mirror.invalid" }), RegExp(name));
+    await assert.rejects(client({ from: "http://127.0.0.1@mirror.invalid" }), RegExp(name));
+  }
+  await (await client({ from: "http://mirror.onion", fetch: answer })).refresh();
+  assert.equal(sent.callCount(), 0);
+  await (await client({ from: "127.0.0.1:1" })).refresh();
+  process.env.no_proxy = "*";
+  await (await client({ from: "mirror.invalid" })).refresh();
+  assert.equal(sent.callCount(), 2);
+});

@@ -1,0 +1,138 @@
+//! What the crate adds to the core: downloads, the state's file and the way out. The mirrors are on loopback.
+
+mod cases;
+
+use cases::{NOW, cases, clock, file};
+use driftway_audit::{Client, Code, Curl, Error, Filter, Http, Options};
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::Command;
+use std::sync::mpsc::channel;
+use std::{env, fs, thread};
+
+fn value_of(verb: &str) -> String {
+    cases()[0].lines().find(|line| line.starts_with(verb)).unwrap().rsplit(' ').next().unwrap().into()
+}
+
+fn open(from: &[&str], state: Option<&Path>, http: impl Http) -> Result<Client, Error> {
+    NOW.set(value_of("now").parse().unwrap());
+    let options = Options { from: Some(from), clock: Some(clock), ..Options::default() };
+    Client::open(&file(&value_of("load")), state, http, options)
+}
+
+/// `answer` gets the request's first line.
+fn mirror(mut answer: impl FnMut(&str, &mut TcpStream) -> io::Result<()> + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let request: Vec<_> =
+                BufReader::new(&stream).lines().map(Result::unwrap).take_while(|l| !l.is_empty()).collect();
+            answer(&request[0], &mut stream).ok();
+        }
+    });
+    url
+}
+
+fn honestly(_: &str, stream: &mut TcpStream) -> io::Result<()> {
+    stream.write_all(&[&b"HTTP/1.0 200 OK\r\n\r\n"[..], &file(&value_of("serve"))].concat())
+}
+
+#[test]
+fn a_silent_mirror_is_passed() {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = open(&[&silent.local_addr().unwrap().to_string(), &mirror(honestly)], None, Curl::Direct).unwrap();
+    client.refresh().unwrap();
+    let relay = client.choose(Filter { country: Some("CH"), ..Filter::default() }).unwrap().pick();
+    assert_eq!((&*relay.country, &*relay.status, relay.claimed_latitude.round()), ("CH", "verified", 47.0));
+    assert!(!relay.addresses.is_empty() && client.plan_refresh().unwrap().as_secs() > 0);
+}
+
+#[test]
+fn an_endless_answer_is_broken_off_and_a_redirect_is_not_followed() {
+    let endless = mirror(|_, stream| {
+        stream.write_all(b"HTTP/1.0 200 OK\r\n\r\n")?;
+        io::copy(&mut io::repeat(0), stream).map(drop)
+    });
+    let elsewhere = mirror(honestly);
+    let moved = mirror(move |_, stream| write!(stream, "HTTP/1.0 302 Found\r\nLocation: {elsewhere}\r\n\r\n"));
+    for (url, cause) in [(endless, "longer than"), (moved, "302")] {
+        let error = open(&[&url], None, Curl::Direct).unwrap().refresh().unwrap_err();
+        assert!(error.code == Code::NoVerdict && error.to_string().contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn curl_reports_a_busy_mirror() {
+    let busy = mirror(|_, stream| write!(stream, "HTTP/1.0 503 Busy\r\nRetry-After: 7\r\n\r\nlater"));
+    let mut body = Vec::new();
+    let answer = Curl::Direct.get(&busy, &mut body).unwrap();
+    assert_eq!((answer.status, answer.retry_after.as_deref(), &body[..]), (503, Some("7"), &b"later"[..]));
+}
+
+#[test]
+fn a_choice_does_not_wait_for_a_download() {
+    let ((asked, is_asked), (release, released)) = (channel(), channel());
+    let slow = mirror(move |request, stream| {
+        asked.send(()).unwrap();
+        released.recv().unwrap();
+        honestly(request, stream)
+    });
+    let client = &open(&[&slow], None, Curl::Direct).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            is_asked.recv().unwrap();
+            assert_eq!(client.choose(Filter::default()).unwrap_err().code, Code::NoVerdict);
+            release.send(()).unwrap();
+        });
+        client.refresh().unwrap();
+    });
+}
+
+#[test]
+fn a_verdict_is_used_only_once_it_is_saved() {
+    let state = &Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{}/state", std::process::id()));
+    let from = &[&*mirror(honestly)];
+    let client = open(from, Some(state), Curl::Direct).unwrap();
+    fs::create_dir_all(state).unwrap();
+    assert_eq!(client.refresh().unwrap_err().code, Code::BadFile);
+    assert_eq!(client.choose(Filter::default()).unwrap_err().code, Code::BadFile);
+    fs::remove_dir(state).unwrap();
+    client.refresh().unwrap();
+    open(from, Some(state), Curl::Direct).unwrap().choose(Filter::default()).unwrap();
+    fs::write(state, "damaged").unwrap();
+    assert_eq!(open(from, Some(state), Curl::Direct).err().unwrap().code, Code::BadFile);
+    assert_eq!(open(&[], None, Curl::Direct).err().unwrap().code, Code::BadArgument);
+}
+
+#[test]
+fn a_named_proxy_gets_even_the_requests_for_loopback() {
+    let target = mirror(|_, _| Ok(()));
+    let expected = format!("GET {target}/v1/");
+    let proxy =
+        mirror(move |request, stream| if request.starts_with(&expected) { honestly("", stream) } else { Ok(()) });
+    open(&[&target], None, Curl::Through(proxy)).unwrap().refresh().unwrap();
+    for proxy in ["", "socks5://127.0.0.1:1"] {
+        assert!(Curl::Through(proxy.into()).get(&mirror(honestly), &mut io::sink()).is_err());
+    }
+}
+
+/// It runs itself again, with a proxy variable, and with no curl to be found. So nothing can be sent.
+#[test]
+fn nothing_goes_around_a_proxy_variable_or_to_an_onion() {
+    if env::var_os("Socks_Proxy").is_none() {
+        let mut again = Command::new(env::current_exe().unwrap());
+        again.arg("nothing_goes_around").env_clear().env("Socks_Proxy", "127.0.0.1:1").env("PATH", "/nonexistent");
+        return assert!(again.status().unwrap().success());
+    }
+    for (url, cause) in [
+        ("http://mirror.invalid/v1", "Socks_Proxy"),
+        ("http://127.0.0.1@mirror.invalid:80/", "Socks_Proxy"),
+        ("http://mirror.ONION.:80/", "needs Tor"),
+        ("http://[::1]:1/", "curl cannot be run"),
+    ] {
+        let error = Curl::Direct.get(url, &mut io::sink()).unwrap_err();
+        assert!(error.to_string().contains(cause), "{url}: {error}");
+    }
+}
