@@ -6,9 +6,12 @@ SANITIZE ?= address,undefined
 FUZZ_SECONDS ?= 10
 CMAKE_FLAGS ?=
 PHASES ?= timeless real-time
+# ON lets the node's page check seals. That needs micromamba: see web/CMakeLists.txt. A build folder remembers it.
+CHECKER ?=
 
 sources = git ls-files -z --cached --others --exclude-standard --
 install_packages = packaging/install-packages.sh packaging/debian-packages.txt
+checker = $(CHECKER:%=-DDRIFTWAY_PAGE_CHECKER=%)
 ctest = ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
 install_web_tools = npm --prefix web ci --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error
 
@@ -17,12 +20,12 @@ install_web_tools = npm --prefix web ci --ignore-scripts --prefer-offline --no-a
 
 programs:
 	@$(install_packages)
-	cmake -S . -B $(BUILD) -G Ninja -DDRIFTWAY_TESTS=OFF $(CMAKE_FLAGS)
+	cmake -S . -B $(BUILD) -G Ninja -DDRIFTWAY_TESTS=OFF $(checker) $(CMAKE_FLAGS)
 	cmake --build $(BUILD) --parallel $(JOBS) --target driftway-audit driftway-lab driftway_capi
 
 configured:
 	@$(install_packages) packaging/debian-packages-test.txt
-	cmake -S . -B $(BUILD) -G Ninja -DDRIFTWAY_TESTS=ON $(CMAKE_FLAGS)
+	cmake -S . -B $(BUILD) -G Ninja -DDRIFTWAY_TESTS=ON $(checker) $(CMAKE_FLAGS)
 
 everything: configured
 	cmake --build $(BUILD) --parallel $(JOBS)
@@ -64,7 +67,7 @@ lint:
 	$(MAKE) configured BUILD=$(BUILD)-lint CMAKE_FLAGS=-DCMAKE_UNITY_BUILD=OFF
 	@$(install_packages) packaging/debian-packages-lint.txt
 	$(sources) '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
-	$(sources) '*.sh' .ci tools ':!*.py' ':!*.txt' spec/check | xargs -0 shellcheck
+	$(sources) '*.sh' .ci tools ':!*.py' ':!*.txt' spec/check javascript/wasm/build rust/package | xargs -0 shellcheck
 	$(install_web_tools)
 	npm --prefix web run --silent lint
 	ruff check --quiet

@@ -1,4 +1,4 @@
-// Usage: node embed.js iso_3166-1.json OUTPUT.cc
+// Usage: node embed.js iso_3166-1.json OUTPUT.cc WITH_CHECKER
 // Bundles the page, and writes the table that api/page_files.h declares.
 import { readFileSync, writeFileSync } from "node:fs";
 import { basename, extname } from "node:path";
@@ -19,7 +19,8 @@ const AS_THEY_ARE = [
   "node_modules/world-atlas/countries-50m.json",
 ];
 
-const [isoFile, outputFile] = process.argv.slice(2);
+const [isoFile, outputFile, withChecker] = process.argv.slice(2);
+const hasChecker = withChecker === "1";
 const iso = (JSON.parse(readFileSync(isoFile, "utf8")) as Record<string, Record<string, string>[]>)["3166-1"];
 const isoNames = iso.map((each) => [
   each.alpha_2,
@@ -30,8 +31,10 @@ const { outputFiles, metafile } = buildSync({
   entryPoints: [
     { in: "src/main.ts", out: "page" },
     { in: "style/page.css", out: "page" },
+    ...(hasChecker ? [{ in: "src/checker.ts", out: "checker" }] : []),
   ],
-  define: { ISO_NAMES: JSON.stringify(Object.fromEntries(isoNames)) },
+  external: ["./checker.js"],
+  define: { ISO_NAMES: JSON.stringify(Object.fromEntries(isoNames)), HAS_CHECKER: String(hasChecker) },
   outdir: "page",
   bundle: true,
   minify: true,
@@ -48,6 +51,7 @@ const packages = new Set([
 const licences = [...packages]
   .sort()
   .map((name) => `${name}\n\n${readFileSync(`node_modules/${name}/LICENSE`, "utf8")}`);
+if (hasChecker) licences.push(readFileSync("../javascript/src/wasm.licences.txt", "utf8"));
 
 const files: [path: string, content: Uint8Array][] = [
   ...outputFiles.map(({ path, contents }): [string, Uint8Array] => [path, contents]),

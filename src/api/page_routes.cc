@@ -9,8 +9,9 @@ namespace {
 
 // Nothing from elsewhere, nothing inline, and no way for a script to turn text into markup.
 constexpr const char* kPolicy =
-    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; base-uri 'none'; "
-    "form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+    "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; "
+    "trusted-types 'none'";
 
 HttpResponse page_file(const Call& call, std::string_view name) {
   const auto file = std::ranges::find(kPageFiles, name, &PageFile::name);

@@ -36,6 +36,14 @@ class Page(OperatorTest):
             }
             subprocess.run(["node", BROWSER_TESTS / "page.test.js"], env=os.environ | setting, check=True)
 
+    def test_the_page_checks_the_seal_through_a_mirror_that_lies(self) -> None:
+        *founders, _ = self.found("ada", "ben", "cy", "dee", "absent")
+        for founder in founders:
+            founder.start("--new")
+        founders[0].wait_for("/v1/status", lambda status: (status["last_complete"] or 0) >= 4)
+        setting = os.environ | {"PAGE": f"http://{founders[0].address}:{LOCAL_PORT}/"}
+        subprocess.run(["node", BROWSER_TESTS / "seal.test.js"], env=setting, check=True)
+
     def preview(self, ada: Operator) -> None:
         ask = ["preview", "--node", ada.public_url, "--lat", "50.1", "--lon", "8.7"]
         bases = [relay["basis"] for relay in ada.json("/v1/epochs/latest/verdict.json")["relays"]]

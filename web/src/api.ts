@@ -154,7 +154,7 @@ export class BadLink extends Error {
 }
 
 /** It gives up on silence, and not on length, so a slow line gets its answer and a dead one is soon tried again. */
-async function exchange(path: string, patienceMs: number, onAnswer?: () => void): Promise<[Response, string]> {
+async function exchange(path: string, patienceMs: number, onAnswer?: () => void): Promise<[Response, ArrayBuffer]> {
   const control = new AbortController();
   let timer = 0;
   const bePatient = (): void => {
@@ -171,7 +171,7 @@ async function exchange(path: string, patienceMs: number, onAnswer?: () => void)
         onward.enqueue(chunk);
       },
     });
-    return [response, await new Response(response.body?.pipeThrough(watch)).text()];
+    return [response, await new Response(response.body?.pipeThrough(watch)).arrayBuffer()];
   } catch {
     throw new Error(control.signal.aborted ? "The node does not answer in time" : "The node cannot be reached");
   } finally {
@@ -180,7 +180,7 @@ async function exchange(path: string, patienceMs: number, onAnswer?: () => void)
 }
 
 /** A lost request looks like a slow one. To withdraw it would cancel the node's work, so a second goes beside it. */
-async function hedged(path: string, patienceMs: number): Promise<[Response, string]> {
+async function hedged(path: string, patienceMs: number): Promise<[Response, ArrayBuffer]> {
   let timer = 0;
   const silence = new Promise((resume) => {
     if (patienceMs > PATIENCE_MS) timer = window.setTimeout(resume, PATIENCE_MS);
@@ -192,32 +192,41 @@ async function hedged(path: string, patienceMs: number): Promise<[Response, stri
   return Promise.race([first, silence.then(() => exchange(path, patienceMs))]);
 }
 
-function parsed(text: string): { error?: { field?: string; cause?: string } } | null {
+function parsed(body: ArrayBuffer): { error?: { field?: string; cause?: string } } | null {
   try {
-    return JSON.parse(text) as object | null;
+    return JSON.parse(new TextDecoder().decode(body)) as object | null;
   } catch {
     return null;
   }
 }
 
 /** Waits out a node that is rationing its work. Whatever it throws has a sentence for the reader, less the full stop. */
-export async function get<Answer>(path: string, { isWanted = (): boolean => true } = {}): Promise<Answer> {
+async function ask<Answer>(
+  path: string,
+  read: (body: ArrayBuffer) => Answer | null,
+  isWanted = (): boolean => true,
+): Promise<Answer> {
   const patienceMs = NEEDS_JUDGING.test(path) ? JUDGING_PATIENCE_MS : PATIENCE_MS;
   const giveUpAt = Date.now() + Math.max(LONGEST_RATION_MS, patienceMs);
   for (;;) {
-    const [{ ok, status }, text] = await hedged(path, patienceMs);
-    const answer = parsed(text);
-    if (ok && answer !== null) return answer as Answer;
+    const [{ ok, status }, body] = await hedged(path, patienceMs);
+    const answer = ok ? read(body) : null;
+    if (answer !== null) return answer;
     if (status !== TOO_MANY_REQUESTS || Date.now() > giveUpAt) {
-      const cause = answer?.error?.cause;
+      const { cause, field = "query" } = parsed(body)?.error ?? {};
       if (cause === undefined) throw new Error(`Something other than the node answers (HTTP ${status})`);
-      if (status === BAD_REQUEST) throw new BadLink(answer?.error?.field ?? "query", cause);
+      if (status === BAD_REQUEST) throw new BadLink(field, cause);
       throw new (status === NOT_FOUND ? Missing : Error)(capitalized(cause));
     }
     await new Promise((resume) => setTimeout(resume, RETRY_MS));
     if (!isWanted()) throw new Error("The question was withdrawn");
   }
 }
+
+export const get = <Answer>(path: string, { isWanted }: { isWanted?: () => boolean } = {}): Promise<Answer> =>
+  ask(path, (body) => parsed(body) as Answer | null, isWanted);
+
+export const getBytes = (path: string): Promise<Uint8Array> => ask(path, (body) => new Uint8Array(body));
 
 export async function getVerdict(epoch: string): Promise<Verdict> {
   type Row = [string, string, string, number, number, Status, string, number, Basis, boolean | null];

@@ -1,5 +1,14 @@
 // Follows the node and the page's address, and shows the overview, one relay or a view of the past.
-import { get, getExplanation, getVerdict, Missing, type Progress, type Verdict, type VerdictId } from "./api";
+import {
+  type Explanation,
+  get,
+  getExplanation,
+  getVerdict,
+  Missing,
+  type Progress,
+  type Verdict,
+  type VerdictId,
+} from "./api";
 import { html, noteFocus } from "./dom";
 import { refreshLater } from "./later";
 import { amendAddress, amended, currentQuery, pinTo } from "./links";
@@ -8,6 +17,7 @@ import { linkFiles, Notices } from "./notices";
 import { Overview } from "./overview";
 import { Pulse } from "./pulse";
 import { relayIntro, relayPage } from "./relay-page";
+import { SealNotice } from "./seal";
 import { timelineLink } from "./timeline-views";
 
 const POLL_MS = 3000;
@@ -17,23 +27,24 @@ const MOST_BOOKMARKS = 20;
 interface Bookmark {
   top: number;
   refocus: () => void;
-  relay?: { shown: VerdictId; parts: Node[] };
+  relay?: { shown: Verdict | Explanation; parts: Node[] };
   past?: HTMLElement;
 }
 
 const pulse = new Pulse(document.querySelector("#pulse")!);
 const notices = new Notices();
+const seal = new SealNotice();
 const overview = new Overview();
 const relayView = html("div");
 const lookBack = new LookBack();
 const main = document.querySelector("main")!;
-main.replaceChildren(notices.element, overview.element, relayView, lookBack.element);
+main.replaceChildren(notices.element, seal.element, overview.element, relayView, lookBack.element);
 main.before(lookBack.menu);
 
 const bookmarks = new Map<string, Bookmark>();
 let progress: Progress | undefined;
 let verdict: Verdict | undefined; // The overview's, which is kept while a relay is shown.
-let shown: VerdictId | undefined; // Of the evidence on the screen.
+let shown: Verdict | Explanation | undefined; // The evidence on the screen.
 let overviewAddress = (history.state as { overviewAddress?: string } | null)?.overviewAddress ?? "#/"; // Outlasts a reload.
 let visit = { loading: false, failed: false }; // Replaced when the reader moves on, which tells a slow answer so.
 
@@ -44,6 +55,7 @@ function drawNotices(): void {
   notices.offer(pinned && differs ? newest : undefined);
   notices.lag(!pinned && differs && (visit.failed || visit.loading) ? shown?.epoch : undefined);
   linkFiles(shown?.epoch);
+  seal.follow(shown);
 }
 
 function isAskedFor(answer: VerdictId): boolean {

@@ -23,7 +23,8 @@ function headlines(verdict?: Verdict): [string, string] {
   const passedOver = verdict.relays.filter(isPassedOver).length;
   return [
     `${whole(countsOf(verdict.relays).verified)} of ${counted(verdict.relays.length, "relay")} verified`,
-    `In epoch ${verdict.epoch}, which ${closed}. Driftway has ${counted(verdict.directory_size, "relay")}.` +
+    `In epoch ${verdict.epoch}, which ${closed}.` +
+      (verdict.directory_size ? ` Driftway has ${counted(verdict.directory_size, "relay")}.` : "") +
       (passedOver === 0 ? "" : ` Clients who ask for a country are not offered ${whole(passedOver)} of the verified.`),
   ];
 }
