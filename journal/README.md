@@ -68,6 +68,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 ### Clients and other users
 
+- [client-core](client-core.md): One client with no I/O for every language, its weights, and checkpoints that renew themselves.
 - [client-table](client-table.md): A small table, and an update to it each hour.
 - [repeated-doubts](repeated-doubts.md): The table keeps a doubt only if it comes back.
 - [refresh-files](refresh-files.md): One file for a client's whole gap.

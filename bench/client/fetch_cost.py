@@ -1,7 +1,7 @@
 """Counts the bytes and CPU time of the whole `driftway-audit fetch`, from a node, a caching proxy and a static mirror.
 
 Usage: fetch_cost.py BUILD FOLDER, where `BUILD/bench/month_log 9000 FOLDER` finished within the last hour.
-Needs nginx and curl. The proxy and the mirror are those of docs/clients.md, and all traffic stays on loopback.
+Needs nginx and curl. The proxy and the mirror are those of docs/mirrors.md, and all traffic stays on loopback.
 """
 
 import os
@@ -19,7 +19,7 @@ HOST = "127.91.0.1"
 NODE = f"http://{HOST}:7401"
 PORTS = {"Node": 7403, "Caching proxy": 7404, "Static mirror": 7405}  # Each through nginx, which counts the bytes.
 STARTS = {"An hour, with a handover": "hour.state", "A month": "month.state", "Genesis, a month old": "genesis"}
-MANUAL = (Path(__file__).parents[2] / "docs/clients.md").read_text()
+MANUAL = (Path(__file__).parents[2] / "docs/mirrors.md").read_text()
 REPEATS = 21
 
 
@@ -31,7 +31,7 @@ def start(stack: ExitStack, command: list[str | Path], url: str) -> None:
 
 def serve(stack: ExitStack, program: Path, folder: Path, scratch: Path) -> None:
     start(stack, [program, "node", "--config", folder / "node.toml"], NODE)
-    (mirror,) = re.findall(r"(?s)## Mirrors.*?```sh\n(.*?)```", MANUAL)
+    (mirror,) = re.findall(r"(?s)# Mirrors.*?```sh\n(.*?)```", MANUAL)
     subprocess.run(["sh", "-ec", mirror], cwd=scratch, env=os.environ | {"node": NODE}, check=True)
     (proxy,) = re.findall(r"(?s)```nginx\n(.*?)```", MANUAL)
     proxy = proxy.replace("/var/cache/nginx", "cache").replace("http://127.0.0.1:7401", NODE)

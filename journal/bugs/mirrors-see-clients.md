@@ -3,7 +3,7 @@
 Status: limit
 
 - **Known from** the project's own records ([mirrors.md](../mirrors.md)). Mirrors that a client finds speak plain HTTP, and a lying one can learn a bit about the client's epoch at each contact.
-- Only a proxy hides the address. [clients.md](../../docs/clients.md#finding-mirrors) says what a mirror learns.
+- Only a proxy hides the address. [clients.md](../../docs/client-reference.md#finding-mirrors) says what a mirror learns.
 - **Tried,** in [a model of the draw](../mirrors/draws.py): to weigh each mirror by its node's relays, of which colluders have only 15%. No weighting keeps a client from them for a day, and those that come near 15% overload the largest nodes.
 
 | A node's relays count up to | Colluders' share of requests | Hourly clients that they see in a day | Busiest honest node, against the mean |

@@ -44,7 +44,7 @@ std::vector<Handover> copied_page_with(const Checkpoint& checkpoint, const Sourc
 
 // The source's index is only a hint, and one that has none has seen no restart.
 std::optional<Gap> restart_towards(Epoch epoch, const Checkpoint& checkpoint, const Source& source) try {
-  for (const Gaps gaps = gaps_at(source, "/v1/restarts/index"); const Gap& gap : gaps.all) {
+  for (const Gaps gaps = gaps_at(source, kRestartsPath); const Gap& gap : gaps.all) {
     const Epoch first = gap.record.first_epoch();
     if (first > checkpoint.term_start && first <= epoch && checkpoint.may_restart_from(gap.record.base)) return gap;
   }
@@ -273,7 +273,7 @@ std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source&
     if (checkpoint.serves(epoch) || more.size() >= kHandoversAPage || (!more.empty() && ++short_pages <= 1)) continue;
     const std::optional<Gap> gap = restart_towards(epoch, checkpoint, source);
     if (!gap) throw Error("it does not show who succeeded the committee of epoch {}", checkpoint.term_start.value);
-    const RestartProof proof = restart_at(source, fmt::format("/v1/restarts/{}", gap->proven_under.value));
+    const RestartProof proof = restart_at(source, path_of(*gap));
     passed.push_back(checkpoint.follow(proof, gap->record.first_epoch(), leaving));
     is_static = false;
     short_pages = 0;

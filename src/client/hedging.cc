@@ -18,7 +18,6 @@ constexpr int kMostWaitsWhenCrowded = 10;
 constexpr int kLateWakeDivisor = 4;
 constexpr int kWakesADownload = 3;
 constexpr int kMostWaitsExcused = 8;
-constexpr Seconds kLastRetry{30};  // After the start, for a source that was busy or cut short.
 constexpr int kBusyRepliesBeforePausing = 2;
 constexpr Milliseconds kFirstPause{500};
 constexpr Milliseconds kLongestPause{8000};
@@ -247,7 +246,7 @@ class Errands::Hedging {
     if (busy_replies_ <= kBusyRepliesBeforePausing) return;
     back_off_ = std::clamp(2 * back_off_, kFirstPause, kLongestPause);
     hedge_at_ += back_off_;
-    if (hedge_at_ > began_at_ + kLastRetry) queue_.erase(queue_.upper_bound(began_at_), queue_.end());
+    if (hedge_at_ > began_at_ + errand_.retries_for) queue_.erase(queue_.upper_bound(began_at_), queue_.end());
   }
 
   void advance(std::size_t source) {
@@ -314,7 +313,8 @@ class Errands::Hedging {
     problems_.push_back({name_of(source), std::move(cause)});
     const SteadyTime now = transport_.now();
     hedge_at_ = now;
-    if (retry_after && now + *retry_after <= began_at_ + kLastRetry) queue_.emplace(now + *retry_after, source);
+    if (retry_after && now + *retry_after <= began_at_ + errand_.retries_for)
+      queue_.emplace(now + *retry_after, source);
     if (errand_.has_asked_enough(busy_replies_)) queue_.clear();
   }
 

@@ -26,6 +26,7 @@ struct Errand {
   // With this, a source that may be such a one gets a second turn, with its `held` files in place of `latest`.
   bool takes_held = false;
   bool expects_stall = false;  // That second turn then comes at once.
+  Seconds retries_for{30};     // After the start, a source that was busy or cut short.
   SteadyTime deadline = SteadyTime::max();
   // Whether there is now an outcome to fall back on, so that the last slow sources are not worth a long wait.
   std::function<bool()> has_fallback = [] { return false; };

@@ -6,6 +6,7 @@ namespace driftway::client {
 namespace {
 
 constexpr std::chrono::days kMostBackdating{1};  // It comes off the time for which the checkpoint is trusted.
+constexpr Seconds kLongestBusy{60};
 constexpr int kWaitsForCheckpoint = 4;
 
 // It goes on from where it had got to, so that no handover is checked again after each download.
@@ -19,14 +20,57 @@ void follow_source(Shown& shown, const Source& source, WallTime now) {
     // The latest may turn out to be an orphan, whose restart only the committee before can prove.
     const bool is_needed = (is_valid(last, now) && last.closed_at >= now - kMostBackdating) ||
                            (last.epoch + 1 == latest.epoch && last.closed_at >= now - kLongestTrust / 2);
-    if (shown.outgoing || !is_needed) return;
-    shown.outgoing.emplace(left).in_office_at = std::min(last.closed_at, now);
+    if (shown.outgoing) return;
+    (is_needed ? shown.outgoing : shown.passed).emplace(left).in_office_at = std::min(last.closed_at, now);
   });
   checkpoint.renew(bundle.seal, now);
   check_clock(latest, now);
   require(!checkpoint.is_too_old(now), "its latest verdict is too old to trust");
   checkpoint.learn_mirrors(decode<Verdict>(bundle.unpack({})));
   shown.succession.push_back(checkpoint.committee_id());
+}
+
+struct Inquiry {
+  Shown shown;
+  WallTime now;
+  SteadyTime deadline;
+  std::function<void(Shown)> then;
+  bool takes_held = false;
+  bool may_be_behind = false;  // By its last reply, as is the next.
+  bool is_busy = false;
+  bool is_done = false;
+};
+
+// A node that has not caught up after a minute is in a stall. Its held files serve, since a checkpoint has its seal's
+// own date. One that is busy gets another minute for as long as it makes headway.
+void ask_on(Errands& errands, const std::shared_ptr<Inquiry>& asked) {
+  const auto run = [asked](const Source& source) {
+    const Source files = [&](const std::string& path) { return source(asked->takes_held ? held_path(path) : path); };
+    follow_source(asked->shown, files, asked->now);
+    asked->is_done = true;
+  };
+  const auto note = [asked](const Reply& reply) {
+    if (reply.file) asked->shown.senders.push_back(reply.sender);
+    asked->may_be_behind = reply.failure.contains(kNotCaughtUp) || reply.cause_is_lost;
+    asked->is_busy = reply.retry_after.has_value();
+  };
+  const auto end = [&errands, asked, from = asked->shown.current.term_start](const std::vector<Problem>& problems) {
+    Shown& shown = asked->shown;
+    if (!asked->is_done) {
+      if (asked->is_busy && shown.current.term_start > from) return ask_on(errands, asked);
+      if (asked->may_be_behind && !std::exchange(asked->takes_held, true)) return ask_on(errands, asked);
+      shown.failure = fmt::format("{} gives no checkpoint: {}", shown.node,
+                                  problems.empty() ? "it is slow" : problems.back().cause);
+    }
+    asked->then(std::move(shown));
+  };
+  errands.add({asked->shown.node.with_secret()},
+              {.run = run,
+               .waits = kWaitsForCheckpoint,
+               .retries_for = kLongestBusy,
+               .deadline = asked->deadline,
+               .on_reply = note},
+              end);
 }
 
 [[noreturn]] void fail_to_renew(std::string_view cause) {
@@ -71,44 +115,33 @@ void take_word_of_most(const std::vector<Shown>& answers, Client& client, WallTi
   then(fmt::format("{}", fmt::join(vouchers, " and ")));
 }
 
-void ask_next_host(Errands& errands, Client& client, WallTime now, std::vector<Shown> answers,
-                   std::function<void(const std::string&)> then) {
+void ask_next_host(Errands& errands, Client& client, WallTime now, const std::shared_ptr<std::vector<Shown>>& answers,
+                   const std::function<void(const std::string&)>& then) {
   const std::vector<std::string>& hosts = client.pins().renew_from;
-  if (answers.size() == hosts.size()) return take_word_of_most(answers, client, now, then);
-  const Url host = hosts[answers.size()];
-  ask_for_checkpoint(
-      errands, host, client.checkpoint(), now, errands.transport().now() + kLongestDownloadTime,
-      [&errands, &client, now, answers = std::move(answers), then = std::move(then)](Shown shown) mutable {
-        answers.push_back(std::move(shown));
-        ask_next_host(errands, client, now, std::move(answers), std::move(then));
-      });
+  if (answers->size() == hosts.size()) return take_word_of_most(*answers, client, now, then);
+  ask_for_checkpoint(errands, hosts[answers->size()], client.checkpoint(), *answers, now,
+                     errands.transport().now() + kLongestDownloadTime,
+                     [&errands, &client, now, answers, then](Shown shown) {
+                       answers->push_back(std::move(shown));
+                       ask_next_host(errands, client, now, answers, then);
+                     });
 }
 
 }  // namespace
 
-// A node that has not caught up is in a stall, and its held files serve: a checkpoint has its seal's own date.
-void ask_for_checkpoint(Errands& errands, const Url& node, const Checkpoint& start, WallTime now, SteadyTime deadline,
-                        std::function<void(Shown)> then) {
-  const auto shown = std::make_shared<Shown>(Shown{.node = node, .failure = "it did not answer", .current = start});
-  const Errand errand{.run =
-                          [shown, now](const Source& source) {
-                            follow_source(*shown, source, now);
-                            shown->failure.clear();
-                          },
-                      .waits = kWaitsForCheckpoint,
-                      .takes_held = true,
-                      .deadline = deadline,
-                      .on_reply =
-                          [shown](const Reply& reply) {
-                            if (reply.file) shown->senders.push_back(reply.sender);
-                          }};
-  errands.add({node.with_secret()}, errand, [shown, then = std::move(then)](const std::vector<Problem>& problems) {
-    if (!shown->failure.empty()) {
-      shown->failure = fmt::format("{} gives no checkpoint: {}", shown->node,
-                                   problems.empty() ? shown->failure : problems.back().cause);
-    }
-    then(std::move(*shown));
-  });
+void ask_for_checkpoint(Errands& errands, const Url& node, const Checkpoint& start, std::span<const Shown> earlier,
+                        WallTime now, SteadyTime deadline, std::function<void(Shown)> then) {
+  const auto whole =
+      std::make_shared<Inquiry>(Inquiry{{.node = node, .current = start}, now, deadline, std::move(then)});
+  const auto guide =
+      std::ranges::find_if(earlier, [](const Shown& each) { return each.failure.empty() && each.passed; });
+  if (guide == earlier.end()) return ask_on(errands, whole);
+  // If it answers and cannot go on from there, the other's history may be the forged one.
+  const auto end = [&errands, whole](Shown shown) {
+    shown.failure.empty() || shown.senders.empty() ? whole->then(std::move(shown)) : ask_on(errands, whole);
+  };
+  ask_on(errands,
+         std::make_shared<Inquiry>(Inquiry{{.node = node, .current = guide->passed.value()}, now, deadline, end}));
 }
 
 Checkpoint agreed_by(std::span<const Shown> all) {
@@ -136,7 +169,7 @@ Checkpoint agreed_by(std::span<const Shown> all) {
 void renew_by_pins(Errands& errands, Client& client, WallTime now, std::function<void(const std::string&)> then) {
   if (client.pins().renew_from.empty()) client.checkpoint().check_age(now);
   if (!client.pins().renew_keys.empty()) return renew_by_keys(errands, client, now, std::move(then));
-  ask_next_host(errands, client, now, {}, std::move(then));
+  ask_next_host(errands, client, now, std::make_shared<std::vector<Shown>>(), then);
 }
 
 }  // namespace driftway::client

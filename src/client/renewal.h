@@ -12,12 +12,15 @@ struct Shown {
   std::string failure;  // If it is not empty, the rest means nothing.
   Checkpoint current;
   std::optional<Checkpoint> outgoing;  // The earliest before it that clients may still need.
-  std::vector<Digest> succession;      // The ids of all its committees, from the start to the current one.
+  std::optional<Checkpoint> passed;    // The last before those two.
+  std::vector<Digest> succession;      // The ids of the committees that it has shown, up to the current one.
   std::vector<Sender> senders;         // Of its files.
 };
 
-void ask_for_checkpoint(Errands& errands, const Url& node, const Checkpoint& start, WallTime now, SteadyTime deadline,
-                        std::function<void(Shown)> then);
+// Years of handovers need checking only once. So if any of the `earlier` has led from `start`, the node is first asked
+// to go on from the last committee that that one passed. Those that it then leads to are its own word all the same.
+void ask_for_checkpoint(Errands& errands, const Url& node, const Checkpoint& start, std::span<const Shown> earlier,
+                        WallTime now, SteadyTime deadline, std::function<void(Shown)> then);
 
 // Throws Error unless all show one committee. While a verdict of an earlier one is valid, the checkpoint names that, so
 // clients can keep it.

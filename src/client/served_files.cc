@@ -55,7 +55,7 @@ std::string held_path(std::string latest_path) {
 std::size_t largest_bytes_of(std::string_view path) {
   if (path.starts_with("/v1/handovers")) return kHandoversAPage * kLargestHandoverBytes;
   if (path.ends_with("/handover")) return kLargestHandoverBytes;
-  if (path.ends_with("/statement") || path == "/v1/restarts/index") return kLargestStatementBytes;
+  if (path.ends_with("/statement") || path == kRestartsPath) return kLargestStatementBytes;
   if (path.ends_with("/state") || path == "/v1/genesis" || path.starts_with("/v1/restarts/")) return kLargestStateBytes;
   return path.ends_with("/verdict") ? kLargestVerdictBytes : kLargestDeltaBytes;
 }

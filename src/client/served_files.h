@@ -18,6 +18,9 @@ using Source = std::function<Bytes(const std::string& path)>;
 inline constexpr const char* kNotCaughtUp = "this node has not yet caught up with its peers";
 std::string held_path(std::string latest_path);
 
+inline constexpr const char* kRestartsPath = "/v1/restarts/index";
+inline std::string path_of(const Gap& gap) { return fmt::format("/v1/restarts/{}", gap.proven_under.value); }
+
 std::size_t largest_bytes_of(std::string_view path);  // No honest file there is longer, on any network.
 
 // Each throws Invalid unless the file is of that kind. None checks a signature.

@@ -120,17 +120,32 @@ void Client::Visit::check(const Bundle& bundle, bool is_whole) {
   });
 }
 
-// For older handovers it asks, if it can, for the one page that every client names alike.
+// What follow_to asks for would tell the source the client's term. So it asks for what every client would: the one page
+// that outlasts their trust, and each of the restarts that any of them may need. An errand downloads each file once.
+Bytes Client::Visit::asked_alike(const std::string& path, Epoch latest) const {
+  constexpr std::size_t kMostRestarts = 3;
+  const auto epochs_trusted = kLongestTrust / checkpoint_.epoch_length;
+  if (epochs_trusted / checkpoint_.term_epochs >= kHandoversAPage) return source_(path);
+  if (path != kRestartsPath) return source_(path.starts_with("/v1/handovers") ? "/v1/handovers" : path);
+  Gaps gaps = gaps_at(source_, path);
+  std::erase_if(gaps.all, [&](const Gap& gap) {
+    const Epoch first = gap.record.first_epoch();
+    return first > latest || (latest.value - first.value) / checkpoint_.term_epochs > kHandoversAPage;
+  });
+  gaps.all.erase(gaps.all.begin(), std::ranges::prev(gaps.all.end(), kMostRestarts, gaps.all.begin()));
+  for (std::size_t bytes = 0; const Gap& gap : gaps.all) {
+    bytes += source_(path_of(gap)).size();
+    require(bytes <= largest_bytes_of(path_of(gap)), "its restarts are too large");
+  }
+  return encode(gaps);
+}
+
 void Client::Visit::check(std::uint8_t format, const AggregateSeal& seal,
                           const std::function<std::vector<Digest>()>& follow_latest) {
   require(format == kFormatVersion, "the bundle's format is not one that this program reads");
   check_is_news(seal.statement);
   std::ranges::copy(follow_latest(), std::back_inserter(passed_));
-  const auto epochs_trusted = kLongestTrust / checkpoint_.epoch_length;
-  const bool page_outlasts_trust = epochs_trusted / checkpoint_.term_epochs < kHandoversAPage;
-  const Source pages = [&](const std::string& path) {
-    return source_(page_outlasts_trust && path.starts_with("/v1/handovers") ? "/v1/handovers" : path);
-  };
+  const Source pages = [&](const std::string& path) { return asked_alike(path, seal.statement.epoch); };
   std::ranges::copy(follow_to(checkpoint_, seal.statement.epoch, pages), std::back_inserter(passed_));
   checkpoint_.renew(seal, now_);
   require(seal.statement.complete, "the epoch is incomplete, and has no verdict");

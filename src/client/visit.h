@@ -20,6 +20,7 @@ class Client::Visit {
   const Step& step_to(WallTime time, bool has_table) const;
   const Step& step_to(const Statement& offered) const;
   RefreshFile download(const Step& step) const;
+  Bytes asked_alike(const std::string& path, Epoch latest) const;
   Held take(RefreshFile file, const Step& asked);
   std::optional<Held> take_bundle();
 

@@ -67,8 +67,11 @@ TEST_F(PinsTest, HandoversFromMirrorsNeverRenewIt) {
 }
 
 TEST_F(PinsTest, OverHalfOfItsHostsDo) {
+  now += 4h;  // No verdict of the first committees is valid, so later hosts go on from where the first has led.
   EXPECT_EQ(outcome({.renew_from = {"https://a.test"}}), "epoch 7");
   EXPECT_EQ(outcome({.renew_from = {"https://gone.test", "https://a.test", "https://b.test"}}), "epoch 7");
+  EXPECT_THAT(outcome({.renew_from = {"https://a.test", "https://b.test", "https://forges.test"}}),
+              HasSubstr("different committees"));
   EXPECT_THAT(outcome({.renew_from = {"https://gone.test", "https://forges.test"}}), HasSubstr("over half of its 2"));
   EXPECT_THAT(outcome({.renew_from = {"https://forges.test", "https://forges.example", "https://a.test"}}),
               HasSubstr("different committees"));

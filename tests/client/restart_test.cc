@@ -61,6 +61,9 @@ TEST(ClientRestart, IsFollowedFromAnyPlaceInATermAndFromAnOrphan) {
     for (const int epochs_after : {2, 5}) {
       Log log(stalled);
       std::vector clients{Client::open(encode(log.chain.network->genesis)), log.client(), log.orphan()};
+      client::Checkpoint discreet = clients[0].checkpoint();
+      discreet.epoch_length = 8h;  // A page of handovers outlasts its trust, so it asks as all clients do.
+      clients.emplace_back(discreet);
       const Epoch first = log.restart(epochs_after);
       for (Client& client : clients) {
         client.refresh(log.mirror(), log.now());
@@ -138,6 +141,32 @@ TEST(ClientRestart, NeverRestsOnACommitteeThatTheClientHasLeftBehind) {
   }
 }
 
+TEST(ClientRestart, AMadeUpOneDoesNotTellItsMirrorWhenTheClientLastCame) {
+  Log log(5);
+  log.restart();
+  Mirror liar = log.mirror();
+  liar.handovers.clear();
+  liar.gaps.all.clear();
+  for (auto& [step, file] : liar.refresh_files) {
+    file.handovers.clear();
+    file.seal.statement.epoch = {100};
+  }
+  for (std::uint32_t base = 0; base < 30; base += 3) {
+    liar.gaps.add({{base}, {}, {{{base + 3}}}});
+    liar.restarts[std::to_string(base + 3)] = {};
+  }
+  std::set<std::set<std::string>> asked;
+  for (std::uint32_t term = 0; term < 30; term += 3) {
+    client::Checkpoint start = client::Checkpoint::of(*log.chain.network);
+    start.term_start = {term};
+    start.epoch_length = 8h;  // So a page of handovers outlasts its trust.
+    liar.asked->clear();
+    EXPECT_THROW(Client(start).refresh(liar, log.now()), Error);
+    asked.emplace(liar.asked->begin(), liar.asked->end());
+  }
+  EXPECT_THAT(asked, ::testing::ElementsAre(Contains("/v1/restarts/30")));
+}
+
 TEST(ClientRestart, ACheckpointThatIsMadeFromAnOrphanStillLeadsOn) {
   Log log(6);
   const std::shared_ptr<const Context> before = log.chain.context;
@@ -146,7 +175,7 @@ TEST(ClientRestart, ACheckpointThatIsMadeFromAnOrphanStillLeadsOn) {
   client::BlockingTransport transport([&](const std::string&, const std::string& path) { return old_side(path); });
   client::Errands errands(transport);
   std::optional<Client> client;
-  client::ask_for_checkpoint(errands, "old", client::Checkpoint::of(*log.chain.network), log.now() + 48h,
+  client::ask_for_checkpoint(errands, "old", client::Checkpoint::of(*log.chain.network), {}, log.now() + 48h,
                              SteadyTime::max(),
                              [&](const client::Shown& shown) { client.emplace(client::agreed_by({&shown, 1})); });
   errands.finish();

@@ -158,6 +158,11 @@ class AppsTest(MirrorsTest):
         self.assertEqual([(done.returncode, "renewed" in done.stderr) for done in (first, second)], [(0, 1), (0, 0)])
 
         make = ["checkpoint", "--genesis", self.genesis, "--node", self.honest, "--out", self.folder / "refused"]
+        young = self.folder / "young"
+        self.audit(*make[:-1], young, "--mirror", hosts[0])
+        self.assertIn(
+            "relay-0", run(sys.executable, ROOT / "examples/verify.py", young, self.honest, env=self.environment)
+        )
         self.assertIn("https://", self.audit(*make, "--renew-from", self.honest).stderr)
         self.assertIn("same domain", self.audit(*make, "--renew-from", hosts[0], hosts[0] + "/x").stderr)
         self.assertFalse((self.folder / "refused").exists())

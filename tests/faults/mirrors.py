@@ -109,9 +109,9 @@ class MirrorsTest(NetworkTest):
     def checkpoint_of(self, epoch: int, days_old: int = 0) -> Path:
         path = self.folder / f"checkpoint-{epoch}-{days_old}"
         later = time.strftime("%F %T", time.gmtime(self.closed_at + DAY_S))  # So that it is of that epoch's own term.
-        done = self.audit(
-            "checkpoint", "--genesis", self.genesis, "--node", self.mirror(epoch), "--out", path, FAKETIME=later
-        )
+        node, state = self.mirror(epoch), path.with_suffix(".state")  # From genesis it could name the term before.
+        self.audit("fetch", "--checkpoint", self.genesis, "--state", state, "--from", node, "--allow-expired", 1)
+        done = self.audit("checkpoint", "--genesis", state, "--node", node, "--out", path, FAKETIME=later)
         self.assertEqual(done.returncode, 0, done.stderr)
         dated = bytearray(path.read_bytes())
         struct.pack_into("<q", dated, IN_OFFICE_AT, int(self.closed_at - days_old * DAY_S) * 1000)

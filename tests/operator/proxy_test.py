@@ -1,4 +1,4 @@
-"""The nginx configuration of docs/clients.md, in front of a live node."""
+"""The nginx configuration of docs/mirrors.md, in front of a live node."""
 
 import http.client
 import http.server
@@ -55,7 +55,7 @@ class Proxy(OperatorTest):
         self.assertEqual(answer.status, 503)
 
     def start_proxy(self, node: Operator, upstream: str) -> None:
-        (recipe,) = re.findall(r"(?s)```nginx\n(.*?)```", (DOCS / "clients.md").read_text())
+        (recipe,) = re.findall(r"(?s)```nginx\n(.*?)```", (DOCS / "mirrors.md").read_text())
         recipe = recipe.replace("/var/cache/nginx", "cache").replace("http://127.0.0.1:7401", upstream)
         listen = f"listen {node.address}:{PROXY_PORT}"
         recipe = recipe.replace("listen 80", listen).replace("listen [::]:80;", "")

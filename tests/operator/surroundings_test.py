@@ -63,7 +63,7 @@ class Surroundings(OperatorTest):
         for founder in founders:
             founder.start("--new")
         founders[0].wait_for("/v1/epochs/latest", bool)
-        recipe = re.search(r"(?s)static web server.*?```sh\n(.*?)```", (DOCS / "clients.md").read_text())[1]
+        recipe = re.search(r"(?s)static web server.*?```sh\n(.*?)```", (DOCS / "mirrors.md").read_text())[1]
         root = self.folder / "www"
         root.mkdir()
         environment = os.environ | {"node": founders[0].public_url, "no_proxy": "*"}

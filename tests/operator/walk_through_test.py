@@ -78,7 +78,7 @@ class WalkThrough(OperatorTest):
         server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), handler))
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
-        (recipe,) = re.findall(r"(?s)## Mirrors.*?```sh\n(.*?)```", (DOCS / "clients.md").read_text())
+        (recipe,) = re.findall(r"(?s)# Mirrors.*?```sh\n(.*?)```", (DOCS / "mirrors.md").read_text())
         subprocess.run(["sh", "-ec", recipe], cwd=root, env=os.environ | {"node": operator.public_url}, check=True)
 
         mirror = f"http://127.0.0.1:{server.server_port}"

@@ -114,13 +114,13 @@ Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& 
   std::vector<Shown> shown;
   Errands errands(transport);
   for (const Url& node : nodes) {
-    ask_for_checkpoint(errands, node, start, now, SteadyTime::max(), [&](Shown answer) {
+    ask_for_checkpoint(errands, node, start, shown, now, SteadyTime::max(), [&](Shown answer) {
       if (!answer.failure.empty()) throw Error("{}", answer.failure);
       vouchers.add(node, answer.senders);
       shown.push_back(std::move(answer));
     });
+    errands.finish();
   }
-  errands.finish();
   Checkpoint first = agreed_by(shown);
   if (!start.is_too_old(now)) return {std::move(first)};
   if (!vouchers.suffice()) {
