@@ -4,6 +4,9 @@
 #include <stdlib.h>
 #include <string.h>
 
+/* It has one thread, and reads only our own file. */
+/* NOLINTBEGIN(concurrency-mt-unsafe,bugprone-unchecked-string-to-number-conversion) */
+
 enum { kMost = 16, kLongest = 200, kLargestFile = 1 << 20 };
 
 static driftway_client* client;
@@ -105,3 +108,4 @@ int main(void) {
   printf("all %d lines hold\n", number);
   return number == 0;
 }
+/* NOLINTEND(concurrency-mt-unsafe,bugprone-unchecked-string-to-number-conversion) */
