@@ -6,14 +6,15 @@ Adversary::Adversary(Simulation& its_simulation, TrickMix its_mix)
     : Conspiracy(std::move(its_mix), its_simulation.timeline.dice), simulation(its_simulation) {
   simulation.corruption = [this](Machine& machine, std::unique_ptr<Protocol> honest) {
     auto with_keys = make_key_attacker(*this, machine.installation.settings, std::move(honest));
-    return make_peer_attacker(*this, machine, make_piece_attacker(*this, machine, std::move(with_keys)));
+    auto with_pieces = make_piece_attacker(*this, machine, std::move(with_keys));
+    return make_peer_attacker(*this, machine, make_restart_attacker(*this, machine, std::move(with_pieces)));
   };
 }
 
 void Adversary::count(Trick trick) { ++simulation.timeline.counts[fmt::format("trick: {}", to_string(trick))]; }
 
 const Context* Adversary::context(Epoch epoch) const {
-  return epoch <= simulation.reference.open_epoch() ? simulation.reference[epoch].context.get() : nullptr;
+  return simulation.reference.has(epoch) ? simulation.reference[epoch].context.get() : nullptr;
 }
 
 bool Adversary::in_first_half(LinkId link, Epoch epoch) const {

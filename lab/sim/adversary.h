@@ -3,6 +3,7 @@
 
 #include "lab/sim/simulation.h"
 #include "lab/tricks/conspiracy.h"
+#include "log/restart_proof.h"
 
 namespace driftway::sim {
 
@@ -20,7 +21,13 @@ class Adversary final : public Conspiracy {
   // By side during a cut, and otherwise differently in each epoch.
   bool in_first_half(LinkId link, Epoch epoch) const override;
 
+  std::map<std::uint32_t, Signature> endorsements_of(const RestartRecord& record) const;  // The colluders'.
+  void show_restart(const PromiseWatch::Endorsed& endorsed);  // Made of those and the honest ones, however few.
+
   Simulation& simulation;
+  bool pledges_for_all = false;
+  bool endorses_all = false;
+  std::map<Epoch, RestartProof> shown_restarts;  // They are offered to every peer that is behind.
 };
 
 class SimulatedAttacker : public ByzantineNode {
@@ -34,6 +41,8 @@ class SimulatedAttacker : public ByzantineNode {
 };
 
 std::unique_ptr<Protocol> make_piece_attacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner);
+std::unique_ptr<Protocol> make_restart_attacker(Adversary& adversary, Machine& machine,
+                                                std::unique_ptr<Protocol> inner);
 std::unique_ptr<Protocol> make_peer_attacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner);
 
 }  // namespace driftway::sim

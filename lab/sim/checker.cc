@@ -317,8 +317,13 @@ void Checker::on_send(const Machine& honest, const Bytes& message) {
   demand(message.size() <= kLargestMessageBytes, "Bounds: node {} sent a message of {} bytes", honest.host,
          message.size());
   static const std::size_t kItemsTag = Message(Items{}).index();
+  const bool has_switched = reference_.open().context->takes_attendance();
+  demand(has_switched || message.front() <= Message(ShortOutline{}).index(),
+         "Upgrade: node {} sent a message that release 0.4.0 lacks, under version 4", honest.host);
   if (message.front() != kItemsTag) return;
   const auto items = std::get<Items>(decode<Message>(message));
+  demand(has_switched || items.topic.kind != Kind::kPledge, "Upgrade: node {} sent a pledge under version 4",
+         honest.host);
   for (const Part& part : items.parts) {
     if (items.topic.kind == Kind::kOpening && honest.hosts(reference_[items.epoch].context->keys.at(part.slot))) {
       demand(reference_[items.epoch].decided.has_value(), "Beacon: node {} opened epoch {} before it was final",

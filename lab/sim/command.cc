@@ -12,6 +12,7 @@ namespace {
 struct Sweep {
   std::string seeds = "1..100";
   unsigned jobs = 1;
+  bool restarts = false;
   bool keep_going = false;
   bool always_trace = false;
   sim::TrialOptions trial;
@@ -36,7 +37,7 @@ void run(const Sweep& sweep) {
   sim::Counts totals;
   const auto work = [&, end = last + 1] {
     for (std::uint64_t seed = next++; seed < end && (sweep.keep_going || failures == 0); seed = next++) {
-      const sim::TrialResult result = sim::run_trial(seed, sweep.trial);
+      const sim::TrialResult result = (sweep.restarts ? sim::run_restart_trial : sim::run_trial)(seed, sweep.trial);
       const std::scoped_lock lock(output);
       ++totals["seeds"];
       for (const auto& [name, count] : result.counts) totals[name] += count;
@@ -86,6 +87,7 @@ void add_simulate_command(CLI::App& program) {
   command->add_option("--seats", sweep->trial.seats, "0: from 4 to 13, by seed")->check(CLI::Range(0, 256));
   command->add_option("--epochs", sweep->trial.faulty_epochs, "With faults, before healing")->check(CLI::Range(1, 50));
   command->add_option("--jobs", sweep->jobs, "Seeds that run at once")->check(CLI::Range(1, 256));
+  command->add_flag("--restarts", sweep->restarts, "Stall the log for good, and restart it");
   command->add_flag("--hourly", sweep->trial.is_hourly, "Epochs of an hour. Otherwise most take 150 or 240 s");
   command->add_option("--trace-lines", sweep->trial.trace_lines, "How much of a run's end is printed");
   command->add_flag("--trace", sweep->always_trace, "Print it even if every promise held");

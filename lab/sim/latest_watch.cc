@@ -38,6 +38,14 @@ void LatestWatch::check(const Machine& machine, Epoch open) {
   const Time now = timeline_.now();
   const Time since = std::max<Time>(now - kOldestWord, seen_.at(machine.host).absent_at - kWordInTransit);
   const bool is_synced = view.epoch == open && view.stage != Stage::kSealed;
+  if (is_synced && !record.statement) {  // A restart has skipped it. Until its close, the node cannot know that.
+    const std::optional<Time> overtaken_at = reference_.first_verdict_after(open);
+    if (!overtaken_at || std::max(*overtaken_at, record.closes_at()) >= since) return;
+    ++timeline_.counts["check: looks at nodes that have missed a restart"];
+    return demand(!view.caught_up,
+                  "Latest: node {} says that it is caught up, long after a restart has skipped epoch {}", machine.host,
+                  open.value);
+  }
   if (!is_synced || record.sealed_at >= since) return;
   ++timeline_.counts["check: looks at nodes that are behind"];
   if (!view.caught_up) return;

@@ -110,6 +110,10 @@ std::optional<Admission> Machine::submit(const Bytes& report) {
   return takes_events() ? step(Submitted{report}) : std::nullopt;
 }
 
+std::optional<Admission> Machine::endorse(const RestartRecord& record) {
+  return takes_events() ? step(Endorse{record}) : std::nullopt;
+}
+
 void Machine::later(Time time, std::function<void()> action) {
   timeline_.at(time, [this, boot = boots_, action = std::move(action)] {
     if (boot == boots_) action();

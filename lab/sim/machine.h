@@ -58,7 +58,8 @@ class Machine {
   void set_directory(std::shared_ptr<const Directory> directory);
 
   void deliver(Event event);
-  std::optional<Admission> submit(const Bytes& report);  // Empty if the machine does not answer.
+  std::optional<Admission> submit(const Bytes& report);           // Empty if the machine does not answer.
+  std::optional<Admission> endorse(const RestartRecord& record);  // Likewise.
 
   bool is_up() const { return protocol_ != nullptr; }
   bool is_running() const { return is_up() && !paused_; }

@@ -117,7 +117,7 @@ void PeerAttacker::flood(LinkId link, Epoch epoch) {
   for (int request = 0; request < kRequestsInAFlood; ++request) {
     const Epoch old{dice_.below(epoch.value + 2)};
     const ReferenceLog& log = adversary_.simulation.reference;
-    const Digest block = old < log.open_epoch() && log[old].block ? log[old].block->header.hash() : Digest{};
+    const Digest block = log.has(old) && log[old].block ? log[old].block->header.hash() : Digest{};
     GetPieces pieces{old, block};
     while (dice_.chance(0.98)) pieces.pieces.push_back({dice_.below(4000), {1, 2, 3}});
     const std::array<Message, 7> requests{GetDecision{old},

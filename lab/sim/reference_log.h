@@ -11,6 +11,7 @@ struct EpochRecord {
   std::optional<Digest> decided;
   std::optional<Block> block;
   std::optional<Statement> statement;
+  Certificate certificate;  // Of that.
   std::optional<Digest> verdict;
   Time opened_at{};
   Time sealed_at{};
@@ -26,20 +27,26 @@ class ReferenceLog {
 
   void on_clock_error(Time error) { fastest_clock_ = std::max(fastest_clock_, error); }
 
-  // The first epoch that no honest node has sealed. There is a record for it and for each before it.
-  Epoch open_epoch() const { return {static_cast<std::uint32_t>(records_.size() - 1)}; }
-  const EpochRecord& operator[](Epoch epoch) const { return records_.at(epoch.value); }
-  const EpochRecord& open() const { return records_.back(); }
+  // The last epoch that an honest node has opened. There is a record for each that one has.
+  Epoch open_epoch() const { return records_.rbegin()->first; }
+  bool has(Epoch epoch) const { return records_.contains(epoch); }
+  const EpochRecord& operator[](Epoch epoch) const { return records_.at(epoch); }
+  const EpochRecord& open() const { return records_.rbegin()->second; }
+  Epoch newest_restart() const { return restarts_.empty() ? Epoch{} : restarts_.rbegin()->first; }
+  std::optional<Time> first_verdict_after(Epoch epoch) const;  // When it was sealed.
 
   // The node's own copy of the log gives the sealed statement, when checked from scratch.
   void check_recompute(const Machine& honest) const;
 
  private:
   void on_write(const Machine& honest, const Key& key, const Bytes& value);
+  void on_restart(const Machine& honest, const RestartRecord& record);
+  void check_gaps() const;
   void begin_record(std::shared_ptr<const Network> network, State state);
 
   Timeline& timeline_;
-  std::deque<EpochRecord> records_;
+  std::map<Epoch, EpochRecord> records_;
+  std::map<Epoch, RestartRecord> restarts_;  // The valid ones, by their first epochs.
   Time fastest_clock_{};
 };
 

@@ -1,6 +1,5 @@
 #include "lab/sim/senders.h"
 
-#include "client/checkpoint.h"
 #include "log/replay.h"
 #include "protocol/common/timeouts.h"
 
@@ -104,10 +103,9 @@ void Senders::ask(Machine& machine, Epoch epoch) {
            machine.host, epoch.value);
     Fate fate{};
     try {
-      client::Checkpoint trusted = client::Checkpoint::of(network);
-      trusted.follow(load_handovers(network.genesis, machine.disk, {}, epoch), epoch);
-      fate = decode<Receipt>(encode(book->receipt(submission.relay)))
-                 .check(network.id, trusted.committee, submission.report);
+      const std::optional<CommitteeKeys> committee = proven_committee(network, machine.disk, epoch);
+      require(committee.has_value(), "it cannot prove the epoch's committee");
+      fate = decode<Receipt>(encode(book->receipt(submission.relay))).check(network.id, *committee, submission.report);
     } catch (const Error& failure) {
       throw Violation(fmt::format("Saved: node {}'s receipt for epoch {} is no proof: {}", machine.host, epoch.value,
                                   failure.what()));
@@ -126,7 +124,7 @@ void Senders::ask(Machine& machine, Epoch epoch) {
 void Senders::ask_again() {
   const std::vector<Machine*> honest = simulation_.honest_machines();
   for (const auto& [epoch, submissions] : submissions_) {
-    if (epoch + 1 >= simulation_.reference.open_epoch()) continue;
+    if (epoch + 1 >= simulation_.reference.open_epoch() || !simulation_.reference[epoch].statement) continue;
     Machine& machine = *honest[timeline_.dice.below(honest.size())];
     ask(machine, epoch);
     demand(std::ranges::any_of(honest, [&](const Machine* keeper) { return keeper->disk.has(Table::kBlock, epoch); }),

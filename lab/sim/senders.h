@@ -1,5 +1,5 @@
 // Those who send reports and ask what became of them: Saved, Refused and Timely. They trust only genesis, and check
-// each receipt with the client's own code.
+// each receipt.
 #pragma once
 
 #include <set>

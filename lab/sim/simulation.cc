@@ -1,5 +1,7 @@
 #include "lab/sim/simulation.h"
 
+#include "log/gaps.h"
+
 namespace driftway::sim {
 namespace {
 
@@ -159,6 +161,12 @@ void Simulation::on_outcome(Machine& machine, std::span<const Write> writes) {
 void Simulation::on_commit(Machine& machine, std::span<const Write> writes) {
   if (!machine.is_honest()) return;
   checker.on_commit(machine, writes);
+  promises.on_commit(writes);
+  if (std::ranges::count(writes, Key{Table::kHead}, &Write::key) != 0) {
+    const std::optional<Epoch> latest = machine.head().last_complete;
+    demand(!latest || Gaps::of(machine.disk).that_skips(*latest) == nullptr,
+           "Latest: node {} takes an orphan for its last verdict", machine.host);
+  }
   for (const Write& write : writes) {
     if (write.key.table != Table::kVerdict || !write.value || !on_sealed) continue;
     timeline.after({}, [this, &machine, epoch = write.key.epoch] { on_sealed(machine, epoch); });
@@ -167,6 +175,7 @@ void Simulation::on_commit(Machine& machine, std::span<const Write> writes) {
 
 void Simulation::on_send(Machine& machine, const Bytes& message) {
   if (machine.is_honest()) checker.on_send(machine, message);
+  if (machine.is_honest()) promises.on_send(machine, message);
   if (on_sent) on_sent(machine, message);
 }
 

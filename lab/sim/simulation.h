@@ -5,6 +5,7 @@
 
 #include "lab/sim/checker.h"
 #include "lab/sim/latest_watch.h"
+#include "lab/sim/promise_watch.h"
 #include "lab/sim/signature_memo.h"
 
 namespace driftway::sim {
@@ -51,6 +52,7 @@ class Simulation final : private Surroundings {
   Fabric fabric;
   ReferenceLog reference;
   Checker checker;
+  PromiseWatch promises{timeline, population, reference};
   std::deque<Machine> machines;
 
   // Hooks, for clients and colluders.

@@ -10,11 +10,6 @@ namespace {
 constexpr std::uint32_t kMostNodesTimesSeats = 1536;  // Every member's node checks every seat's work.
 constexpr Seconds kMostSkew{2};
 
-template <typename Value>
-Value one_of(Dice& dice, std::initializer_list<Value> values) {
-  return values.begin()[dice.below(values.size())];
-}
-
 Shape with_epochs_of(Shape shape, Seconds length) {
   shape.epoch_length = length;
   shape.deadline = std::max(length / 6, kTimeToHeal);
@@ -93,9 +88,10 @@ void note_every_node(Simulation& simulation) {
   for (const Machine* machine : simulation.honest_machines()) {
     if (!machine->is_up()) continue;
     const NodeView view = machine->view();
-    simulation.timeline.note("node {} ends in epoch {}, stage {}, view {}, with {} seats, {} reports and {} peers. {}",
-                             machine->host, view.epoch.value, static_cast<int>(view.stage), view.view.value,
-                             view.seats.size(), view.reports_held, view.peers, view.abstains_because);
+    simulation.timeline.note(
+        "node {} ends in epoch {}, stage {}, view {}, with {} seats, {} reports and {} peers. {} {}", machine->host,
+        view.epoch.value, static_cast<int>(view.stage), view.view.value, view.seats.size(), view.reports_held,
+        view.peers, view.abstains_because, view.waits_because);
   }
 }
 
@@ -111,9 +107,7 @@ TrialResult play(const Shape& shape, std::uint64_t seed, Dice dice, const TrialO
   FaultScheduler scheduler(simulation, faults, senders);
   for (Machine& machine : simulation.machines) machine.clock_error = simulation.timeline.draw(-kMostSkew, kMostSkew);
 
-  TrialResult result{.setting = simulation.shape.describe() + "; tricks:"};
-  for (const Trick trick : adversary.mix.tricks) result.setting += fmt::format(" {}", to_string(trick));
-  try {
+  return result_of(simulation, adversary.mix, options, [&] {
     scheduler.rage(options.faulty_epochs * simulation.shape.epoch_length);
     senders.timings = {Timing::kInTime};
     faults.heal();
@@ -121,8 +115,19 @@ TrialResult play(const Shape& shape, std::uint64_t seed, Dice dice, const TrialO
     senders.ask_again();
     const std::vector<Machine*> honest = simulation.honest_machines();
     simulation.reference.check_recompute(*honest[dice.below(honest.size())]);
+  });
+}
+
+}  // namespace
+
+TrialResult result_of(Simulation& simulation, const TrickMix& mix, const TrialOptions& options,
+                      const std::function<void()>& play) {
+  TrialResult result{.setting = simulation.shape.describe() + "; tricks:"};
+  for (const Trick trick : mix.tricks) result.setting += fmt::format(" {}", to_string(trick));
+  try {
+    play();
   } catch (const Paused&) {
-    ++simulation.timeline.counts["seeds: paused, with too many seats that may not vote"];
+    ++simulation.timeline.counts["seeds: paused, with too many keys that lack their tickets"];
     result.is_paused = true;
     note_every_node(simulation);
   } catch (const Violation& violation) {
@@ -136,8 +141,6 @@ TrialResult play(const Shape& shape, std::uint64_t seed, Dice dice, const TrialO
                               simulation.reference.open().context->state.rules.value)];
   return result;
 }
-
-}  // namespace
 
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 's'};

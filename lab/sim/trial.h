@@ -3,7 +3,8 @@
 
 #include <optional>
 
-#include "lab/sim/timeline.h"
+#include "lab/sim/simulation.h"
+#include "lab/tricks/conspiracy.h"
 
 namespace driftway::sim {
 
@@ -23,5 +24,15 @@ struct TrialResult {
 };
 
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options = {});
+TrialResult run_restart_trial(std::uint64_t seed, const TrialOptions& options = {});  // See restart_trial.cc.
+
+// For both.
+TrialResult result_of(Simulation& simulation, const TrickMix& mix, const TrialOptions& options,
+                      const std::function<void()>& play);
+
+template <typename Value>
+Value one_of(Dice& dice, std::initializer_list<Value> values) {
+  return values.begin()[dice.below(values.size())];
+}
 
 }  // namespace driftway::sim

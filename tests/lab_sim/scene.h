@@ -5,6 +5,7 @@
 
 #include "lab/sim/adversary.h"
 #include "lab/sim/faults.h"
+#include "lab/sim/restarter.h"
 #include "lab/sim/senders.h"
 
 namespace driftway::sim {
@@ -111,6 +112,7 @@ struct Scene {
   Adversary adversary;
   Senders senders{simulation};
   Faults faults{simulation};
+  Restarter restarter{simulation};
 };
 
 inline constexpr Time kUntilHealed = std::chrono::days{1};

@@ -20,6 +20,12 @@ TEST_P(Seed, KeepsEveryPromiseWithHourlyEpochs) {
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 
+// Each of the four disasters comes up alone, and twice with a turmoil.
+TEST_P(Seed, IsRestartedByOneCommand) {
+  const TrialResult result = run_restart_trial(GetParam());
+  EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
+}
+
 INSTANTIATE_TEST_SUITE_P(Fixed, Seed, testing::Range(1, 13), testing::PrintToStringParamName());
 
 TEST(Trial, ASeedReplaysExactly) {

@@ -1,0 +1,40 @@
+// Holds the pledges and endorsements that honest nodes send to the argument in protocol/epoch/promises.h. Colluders can
+// add theirs at any time, so they count as if they had: a fork is reported as soon as it has become possible.
+// Every `on_` method throws Violation.
+#pragma once
+
+#include "lab/sim/population.h"
+#include "lab/sim/reference_log.h"
+#include "protocol/common/messages.h"
+
+namespace driftway::sim {
+
+class PromiseWatch {
+ public:
+  struct Endorsed {
+    RestartRecord record;
+    std::map<std::uint32_t, Signature> signatures;  // By place in the electorate.
+  };
+
+  PromiseWatch(Timeline& timeline, const Population& population, const ReferenceLog& reference)
+      : timeline_(timeline), population_(population), reference_(reference) {}
+
+  void on_commit(std::span<const Write> writes);
+  void on_send(const Machine& honest, const Bytes& message);
+
+  const std::map<Digest, Endorsed>& records() const { return records_; }  // All that an honest node has endorsed.
+
+ private:
+  void on_pledges(const Machine& honest, const Items& items);
+  void on_endorsements(const Machine& honest, const Endorsements& sent);
+  bool could_be_quorum(Epoch epoch, Bitmap places) const;
+  void check_for_forks() const;
+
+  Timeline& timeline_;
+  const Population& population_;
+  const ReferenceLog& reference_;
+  std::map<Epoch, Bitmap> pledges_;
+  std::map<Digest, Endorsed> records_;
+};
+
+}  // namespace driftway::sim

@@ -1,0 +1,323 @@
+// A stalled log goes on under a new committee. trial_test.cc has the same under drawn faults.
+#include "log/replay.h"
+#include "log/restarting.h"
+#include "tests/lab_sim/scene.h"
+
+namespace driftway::sim {
+namespace restart_test {
+namespace {
+
+using testing::HasSubstr;
+
+// The four seats are two fifths of the relays.
+Shape ten_nodes() {
+  return {.honest_nodes = 10, .honest_relays = 10, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 6};
+}
+
+std::vector<Machine*> nodes_where(Scene& scene, bool have_seats) {
+  std::vector<Machine*> nodes = scene.restarter.nodes_on(0);
+  std::erase_if(nodes, [&](const Machine* node) { return node->view().seats.empty() == have_seats; });
+  return nodes;
+}
+
+void cut_off(Scene& scene, const std::vector<Machine*>& nodes) {
+  Cut cut;
+  for (const Machine* node : nodes) cut.sides[node->host] = 1;
+  scene.faults.partition(cut, kUntilHealed);
+}
+
+// Epoch 2 has its pledges, and only the four seats can decide it.
+struct CutOffCommittee : testing::Test {
+  CutOffCommittee() {
+    scene.senders.share = 0.3;
+    scene.senders.timings = {Timing::kInTime};
+    scene.run_epochs(2);
+    scene.run_to_close(Seconds{-2});
+    members = nodes_where(scene, true);
+    others = nodes_where(scene, false);
+    cut_off(scene, members);
+    scene.simulation.run_for(Seconds{30});
+  }
+
+  Scene scene{ten_nodes()};
+  std::vector<Machine*> members;
+  std::vector<Machine*> others;
+};
+
+TEST(Pledges, RideInTheReportsOfACalmNetwork) {
+  Scene scene(ten_nodes());
+  scene.run_epochs(4);
+  for (Machine& node : scene.simulation.machines) {
+    EXPECT_EQ(node.view().counters["bare_pledges"], 0);
+    EXPECT_EQ(node.view().restart.last_pledged_percent, 100);
+  }
+}
+
+TEST(Pledges, OfRelaysWithOutsideProbersComeBeforeTheClose) {
+  Scene scene(ten_nodes());
+  scene.senders.share = 1;
+  scene.senders.timings = {Timing::kInTime};
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-1});
+  for (Machine& node : scene.simulation.machines) EXPECT_GE(node.view().restart.pledged_percent, 60);
+}
+
+TEST(Pledges, OfTooFewHoldUpACommitteeThatIsWholeUntilOneMoreReturns) {
+  Scene scene(ten_nodes());
+  scene.run_epochs(2);
+  std::vector<Machine*> lost = nodes_where(scene, false);
+  lost.pop_back();
+  for (Machine* node : lost) scene.faults.kill(*node, kUntilHealed);
+  scene.run_to_close(Seconds{300});
+  ASSERT_EQ(scene.open_epoch(), Epoch{2});
+  for (const Machine* node : scene.restarter.nodes_on(0)) {
+    EXPECT_THAT(node->view().waits_because, HasSubstr("50% of the regulars have pledged"));
+    EXPECT_FALSE(node->view().caught_up);
+  }
+  lost.front()->start();
+  scene.run_epochs(2);
+  EXPECT_TRUE(scene.last_sealed().statement->complete);
+}
+
+// The old keys are half of the former regulars.
+TEST(Pledges, GoOnThoughHalfOfTheRelaysLeaveOrChangeKeysInOneBlock) {
+  for (const bool have_successors : {false, true}) {
+    Scene scene({.term_epochs = 2});
+    scene.run_epochs(2);
+    std::vector<PublicKey> old_keys;
+    for (const Host host : {0, 1}) {
+      std::vector<HostedRelay>& relays = scene.node(host).installation.settings.relays;
+      const Description description = relays.front().description;
+      relays.front().leaving = true;
+      old_keys.push_back(relays.front().key.public_key());
+      if (have_successors)
+        scene.list(relays.emplace_back(scene.simulation.population.new_key(description.id), description));
+      scene.node(host).restart();
+    }
+    scene.run_epochs(1);
+    scene.simulation.run_for(Seconds{5});
+    ASSERT_EQ(scene.state().participation.value().departed.size(), 2);
+    EXPECT_NE(scene.node(0).view().leaving.at(old_keys[0]), "");
+    scene.run_epochs(3);
+    EXPECT_TRUE(scene.last_sealed().statement->complete);
+  }
+}
+
+TEST_F(CutOffCommittee, SealsOneOrphanAndSaysThatItMayHaveBeenReplaced) {
+  const RestartRecord record = scene.restarter.restart();
+  EXPECT_EQ(record.base, Epoch{1});
+  EXPECT_EQ(record.first_epoch(), Epoch{6});
+  scene.simulation.run_for(Seconds{1000});
+  for (const Machine* member : members) {
+    EXPECT_EQ(member->head().epoch, Epoch{3});
+    EXPECT_EQ(member->head().last_complete, Epoch{2});
+    EXPECT_FALSE(member->view().caught_up);
+    EXPECT_THAT(member->view().waits_because, HasSubstr("may have gone on without this node"));
+  }
+
+  scene.heal_and_recover();
+  EXPECT_THAT(scene.simulation.timeline.trace(SIZE_MAX), HasSubstr("Epoch 2 is kept as an orphan"));
+  for (Machine& node : scene.simulation.machines) {
+    EXPECT_EQ(node.view().restart.last, record);
+    const Bitmap saved = slots_of(node.disk.load<Block>(Table::kBlock, {2}).value().body[Section::kReports]);
+    EXPECT_EQ(saved.count(), 10);
+    EXPECT_TRUE(ReceiptBook::open(node.disk, {2}));
+    scene.simulation.reference.check_recompute(node);
+  }
+}
+
+TEST_F(CutOffCommittee, IsNotReplacedByATimeoutOrByHalfOfTheRelays) {
+  const RestartRecord record = scene.restarter.propose().value();
+  scene.simulation.run_for(Seconds{1000});
+  scene.restarter.publish(record, {others.begin() + 1, others.end()});
+  scene.simulation.run_for(Seconds{300});
+  EXPECT_EQ(scene.simulation.reference.newest_restart(), Epoch{0});
+  EXPECT_EQ(others.back()->view().restart.endorsed_percent, 50);
+
+  for (Machine* node : others) node->restart();
+  scene.restarter.publish(record, {others.front()});
+  scene.simulation.run_for(Seconds{60});
+  EXPECT_EQ(scene.simulation.reference.newest_restart(), Epoch{6});
+}
+
+TEST_F(CutOffCommittee, EndorsersRefuseWhatWouldBreakTheirPromise) {
+  Machine& node = *others.front();
+  const RestartRecord record = scene.restarter.propose().value();
+  const auto answer_to = [&](const std::function<void(RestartRecord&)>& change) {
+    RestartRecord changed = record;
+    change(changed);
+    const Admission admission = node.endorse(changed).value();
+    return admission.kind == Admission::Kind::kPending ? "endorsed" : admission.cause;
+  };
+  const auto rival = [](RestartRecord& each) { each.attempts[0].draw ^= 1; };
+  EXPECT_THAT(answer_to([](RestartRecord& each) { each.base_hash = {}; }), HasSubstr("does not continue"));
+  EXPECT_THAT(answer_to([](RestartRecord& each) { each.base = {0}; }), HasSubstr("the log has gone on"));
+  EXPECT_THAT(answer_to([](RestartRecord& each) { each.base = {2}; }), HasSubstr("yet to reach"));
+  EXPECT_THAT(answer_to([](RestartRecord& each) { each.attempts.clear(); }), HasSubstr("no committee"));
+  EXPECT_THAT(answer_to([](RestartRecord& each) { each.attempts[0].struck_out = {}; }), HasSubstr("the seats"));
+  EXPECT_THAT(answer_to([](RestartRecord& each) { each.attempts[0].first_epoch = {6000}; }), HasSubstr("too many"));
+
+  const Disk backup = node.disk;
+  EXPECT_EQ(answer_to([](RestartRecord&) {}), "endorsed");
+  scene.simulation.run_for(Seconds{1});
+  node.lose_power();
+  node.start();
+  EXPECT_THAT(answer_to(rival), HasSubstr("must begin later"));
+  for (const Loss loss : {Loss::kDoubted, Loss::kRestored}) {
+    scene.faults.lose_disk(node, loss, backup);
+    scene.simulation.run_for(Seconds{30});
+    EXPECT_THAT(answer_to(rival), HasSubstr("whose tickets its store holds"));
+  }
+}
+
+TEST_F(CutOffCommittee, EndorsersWhoSplitBetweenTwoRecordsJoinInAThird) {
+  RestartRecord record = scene.restarter.propose().value();
+  scene.restarter.publish(record, {others.begin(), others.begin() + 3});
+  record.attempts[0].draw ^= 1;
+  scene.restarter.publish(record, {others.begin() + 3, others.end()});
+  scene.simulation.run_for(Seconds{100});
+  EXPECT_EQ(scene.restarter.restart().first_epoch(), Epoch{12});
+  scene.heal_and_recover();
+}
+
+TEST_F(CutOffCommittee, ARecordThatSeatsTheAbsentCostsASecond) {
+  RestartRecord record = scene.restarter.propose().value();
+  Bitmap absent;
+  const Context& stalled = *scene.record({2}).context;
+  for (const PublicKey& seat : stalled.keys) absent.add(stalled.relay_with(seat).value().value);
+  record.attempts = {best_attempt(stalled.electorate, stalled.state.beacon, absent, record.first_epoch())};
+  scene.restarter.publish(record, others);
+  scene.simulation.run_for(Seconds{200});
+  ASSERT_EQ(scene.open_epoch(), Epoch{6});
+  EXPECT_EQ(scene.restarter.restart().attempts.size(), 2);
+  scene.heal_and_recover();
+}
+
+// Colluders complete a record and hold it back. The others go on from its orphan, which one node has never seen.
+TEST(Restart, ANodeThatTookTheBaseForAnOrphanFetchesItsState) {
+  Shape shape = ten_nodes();
+  shape.honest_nodes = shape.honest_relays = 9;
+  shape.colluding_nodes = shape.colluding_relays = 1;
+  Scene scene(shape);
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-2});
+  std::vector<Machine*> members = nodes_where(scene, true);
+  std::vector<Machine*> endorsers = nodes_where(scene, false);
+  endorsers.resize(5);
+  cut_off(scene, members);
+  scene.restarter.publish(scene.restarter.propose().value(), endorsers);
+  scene.simulation.run_for(Seconds{60});
+  const PromiseWatch::Endorsed withheld = scene.simulation.promises.records().begin()->second;
+
+  Machine& stray = *endorsers.front();
+  cut_off(scene, {&stray});
+  scene.simulation.run_for(Seconds{60});
+  RestartRecord second = scene.restarter.propose().value();
+  ASSERT_EQ(second.base, Epoch{2});
+  scene.restarter.publish(second, scene.restarter.nodes_on(0));
+  ASSERT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() == second.first_epoch(); }, Seconds{60}));
+  const std::vector<Machine*> rest = scene.restarter.nodes_on(0);
+  ASSERT_TRUE(
+      scene.simulation.run_until([&] { return rest.front()->head().epoch == second.first_epoch(); }, Seconds{5}));
+  for (Machine* node : rest) node->kill();
+  scene.adversary.show_restart(withheld);
+  ASSERT_TRUE(scene.simulation.run_until([&] { return stray.head().epoch == Epoch{6}; }, Seconds{60}));
+
+  scene.faults.heal();
+  rest.front()->start();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return stray.head().epoch == second.first_epoch(); }, Seconds{60}));
+  for (Machine* node : rest) node->start();
+  scene.heal_and_recover();
+  scene.simulation.reference.check_recompute(stray);
+  EXPECT_TRUE(stray.disk.has(Table::kVerdict, {2}));
+}
+
+// After two restarts, with more than a term after each.
+struct RestartedTwice : testing::Test {
+  RestartedTwice() {
+    scene.run_epochs(2);
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      scene.simulation.run_for(Seconds{10});
+      std::vector<Machine*> members = nodes_where(scene, true);
+      members.resize(3);
+      for (Machine* member : members) scene.faults.kill(*member, kUntilHealed);
+      scene.run_to_close(Seconds{30});
+      records.push_back(scene.restarter.restart());
+      scene.faults.heal();
+      scene.run_epochs(3);
+    }
+  }
+
+  Machine& new_node(const std::function<void(NodeSettings&)>& set) {
+    Machine& node = scene.simulation.add_machine(scene.simulation.population.empty_node());
+    set(node.installation.settings);
+    node.start();
+    return node;
+  }
+
+  Scene scene{{.honest_nodes = 10, .honest_relays = 10, .seats = 4, .term_epochs = 3, .recent_epochs = 3}};
+  std::vector<RestartRecord> records;
+};
+
+TEST_F(RestartedTwice, NewNodesSkipOrReplayAcrossBoth) {
+  Machine& skipper = new_node([](NodeSettings&) {});
+  Machine& archive = new_node([](NodeSettings& settings) { settings.archive = true; });
+  Machine& checked = new_node([&](NodeSettings& settings) {
+    const Epoch first = records.front().first_epoch();
+    settings.checkpoint = {first, committee_hash(scene.record(first).context->keys)};
+  });
+  scene.heal_and_recover();
+  for (const Machine* node : {&skipper, &archive, &checked}) {
+    EXPECT_EQ(Gaps::of(node->disk).all.size(), 2);
+    EXPECT_EQ(node->disk.count(Table::kSeal), scene.node(0).disk.count(Table::kSeal));
+    scene.simulation.reference.check_recompute(*node);
+  }
+  EXPECT_LT(skipper.disk.count(Table::kVerdict), archive.disk.count(Table::kVerdict));
+  EXPECT_EQ(archive.disk.count(Table::kVerdict), archive.disk.count(Table::kSeal));
+}
+
+TEST_F(RestartedTwice, ANodeStopsRatherThanSkipItsCheckpoint) {
+  const Epoch skipped = records.front().first_epoch() - 1;
+  new_node([&](NodeSettings& settings) {
+    settings.checkpoint = {skipped, committee_hash(scene.record({0}).context->keys)};
+  });
+  EXPECT_THAT([&] { scene.simulation.run_for(Seconds{60}); },
+              testing::ThrowsMessage<Violation>(HasSubstr("which `checkpoint` names")));
+}
+
+// As if the keys of a past roster had all leaked.
+TEST(Restart, FromAnOldBaseIsIgnoredHoweverManyEndorseIt) {
+  Scene scene(five_and_two_colluders());
+  scene.run_epochs(4);
+  const Context& then = *scene.record({2}).context;
+  PromiseWatch::Endorsed forged{{{1}, scene.record({1}).statement->hash()}};
+  forged.record.attempts = {best_attempt(then.electorate, then.state.beacon, {}, {12})};
+  for (std::uint32_t place = 0; const PublicKey& key : then.electorate.keys) {
+    const Scope scope = endorsement_scope(then.network->id, forged.record);
+    forged.signatures[place++] = scene.simulation.population.secret_of(key).sign(scope, encode(forged.record.hash()));
+  }
+  scene.adversary.show_restart(forged);
+  scene.run_epochs(2);
+  EXPECT_EQ(scene.open_epoch(), Epoch{6});
+}
+
+// Its proof takes two pages, and the node that returns has none of the endorsements.
+TEST(Restart, OfALargeNetworkSeats256) {
+  Scene scene({.honest_nodes = 5, .honest_relays = 10'000, .epoch_length = Seconds{600}, .term_epochs = 24});
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{10});
+  std::vector<Machine*> members = nodes_where(scene, true);
+  members.resize(2);
+  for (Machine* member : members) scene.faults.kill(*member, kUntilHealed);
+  scene.run_to_close(Seconds{30});
+  const RestartRecord record = scene.restarter.restart();
+  EXPECT_EQ(scene.state().committee.size(), 256);
+  Machine& returned = *members.front();
+  returned.start();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return returned.head().epoch == scene.open_epoch(); }, Seconds{60}));
+  EXPECT_GT(returned.disk.get({Table::kRestart, record.first_epoch()}).value().size(), kPageBytes);
+}
+
+}  // namespace
+}  // namespace restart_test
+}  // namespace driftway::sim
