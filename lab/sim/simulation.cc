@@ -1,6 +1,7 @@
 #include "lab/sim/simulation.h"
 
 #include "log/gaps.h"
+#include "protocol/common/roles.h"
 
 namespace driftway::sim {
 namespace {
@@ -109,9 +110,12 @@ void Simulation::disturb(Time duration) {
 }
 
 bool Simulation::has_working_quorum() {
+  const Context& context = *reference.open().context;
   std::size_t seats = 0;
+  Bitmap running;
   for (const Machine* machine : honest_machines()) {
     if (!machine->is_running()) continue;
+    for (const auto& [relay, key] : Roles(context, machine->installation.settings).relays) running.add(relay.value);
     const NodeView view = machine->view();
     if (!view.caught_up || view.rules > machine->installation.network->rules.newest() ||
         view.epoch != reference.open_epoch())
@@ -119,7 +123,7 @@ bool Simulation::has_working_quorum() {
     seats += std::ranges::count_if(
         view.seats, [&](Seat seat) { return !machine->holds_back(reference.open().context->keys[seat.value]); });
   }
-  return seats >= reference.open().context->thresholds.quorum();
+  return seats >= context.thresholds.quorum() && (!context.takes_attendance() || context.electorate.is_quorum(running));
 }
 
 std::unique_ptr<Protocol> Simulation::corrupt(Machine& machine, std::unique_ptr<Protocol> honest) {

@@ -44,7 +44,7 @@ class Simulation final : private Surroundings {
   // A fault is at work for this long. The promises that need a working network are not owed until it has settled.
   void disturb(Time duration);
   bool was_calm_since(Time time) const { return calm_from_ <= time; }
-  bool has_working_quorum();  // Of honest seats that are running and voting.
+  bool has_working_quorum();  // Of honest seats that are running and voting, and of honest regulars.
 
   const Shape shape;
   Timeline timeline;

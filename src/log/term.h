@@ -41,6 +41,7 @@ std::vector<AnyHandover> load_handovers(std::uint32_t term_epochs, const Archive
     if (gaps.that_skips(start - 1) != nullptr) continue;
     auto seal = archive.load<decltype(AnyHandover::seal)>(Table::kSeal, start - 1);
     auto successor = archive.load<CommitteeKeys>(Table::kCommittee, start);
+    if (!successor && gaps.that_skips(start) != nullptr) continue;  // The line does not need that one.
     if (!seal || !successor) break;
     handovers.push_back({std::move(*seal), std::move(*successor)});
   }

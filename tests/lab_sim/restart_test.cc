@@ -47,7 +47,9 @@ struct CutOffCommittee : testing::Test {
 TEST(Pledges, RideInTheReportsOfACalmNetwork) {
   Scene scene(ten_nodes());
   scene.run_epochs(4);
+  scene.run_to_close(Seconds{-10});
   for (Machine& node : scene.simulation.machines) {
+    EXPECT_EQ(node.view().restart.pledged_percent, 100);
     EXPECT_EQ(node.view().counters["bare_pledges"], 0);
     EXPECT_EQ(node.view().restart.last_pledged_percent, 100);
   }
@@ -285,6 +287,38 @@ TEST_F(RestartedTwice, ANodeStopsRatherThanSkipItsCheckpoint) {
               testing::ThrowsMessage<Violation>(HasSubstr("which `checkpoint` names")));
 }
 
+// The orphan's committee is known only from the handover, which the line does not need.
+TEST(Restart, FromTheEndOfATermIsSkippedByANodeThatMissedTheHandover) {
+  Scene scene({.honest_nodes = 20, .honest_relays = 20, .seats = 4, .term_epochs = 6, .recent_epochs = 2});
+  scene.run_epochs(1);
+  Machine& absent = *nodes_where(scene, false).front();
+  absent.kill();
+  scene.run_epochs(5);
+  scene.run_to_close(Seconds{-2});
+  cut_off(scene, nodes_where(scene, true));
+  scene.simulation.run_for(Seconds{30});
+  ASSERT_EQ(scene.restarter.restart().base, Epoch{5});
+  scene.faults.heal();
+  scene.run_epochs(6);
+  absent.start();
+  scene.heal_and_recover();
+  EXPECT_TRUE(absent.disk.has(Table::kBlock, {6}));
+  scene.simulation.reference.check_recompute(absent);
+}
+
+TEST(Restart, ThatIsOfferedWhileTheLogMovesIsNotFetched) {
+  Scene scene(five_and_two_colluders());
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  scene.adversary.show_restart({scene.restarter.propose().value()});
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.node(3).view().counters["invalid_messages"], 0);
+  scene.simulation.disturb(kUntilHealed);
+  for (const Host host : {0, 1, 2}) scene.node(host).kill();
+  scene.run_to_close(Seconds{30});
+  EXPECT_GT(scene.node(3).view().counters["invalid_messages"], 0);
+}
+
 // As if the keys of a past roster had all leaked.
 TEST(Restart, FromAnOldBaseIsIgnoredHoweverManyEndorseIt) {
   Scene scene(five_and_two_colluders());
@@ -297,8 +331,10 @@ TEST(Restart, FromAnOldBaseIsIgnoredHoweverManyEndorseIt) {
     forged.signatures[place++] = scene.simulation.population.secret_of(key).sign(scope, encode(forged.record.hash()));
   }
   scene.adversary.show_restart(forged);
-  scene.run_epochs(2);
-  EXPECT_EQ(scene.open_epoch(), Epoch{6});
+  scene.simulation.disturb(kUntilHealed);
+  for (const Host host : {0, 1, 2}) scene.node(host).kill();
+  scene.run_to_close(Seconds{60});
+  EXPECT_EQ(scene.open_epoch(), Epoch{4});
 }
 
 // Its proof takes two pages, and the node that returns has none of the endorsements.

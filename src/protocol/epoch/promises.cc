@@ -68,7 +68,6 @@ void Promises::advance(bool is_closed) {
   if (!passes_gate_ && std::exchange(has_new_pledges_, false)) passes_gate_ = context_.electorate.is_quorum(pledged_);
   const Timeouts& timeouts = outbox_.timeouts;
   if (is_closed && !closed_at_) closed_at_ = outbox_.now.steady;
-  const auto has_waited = [this](Milliseconds time) { return closed_at_ && outbox_.due(*closed_at_ + time); };
   const auto is_needed = [&] {
     return passes_gate_ ? has_waited(timeouts.overdue)
                         : is_closed || cutoff_.is_out_of_reach() ||

@@ -48,6 +48,9 @@ class Promises {
 
   void on_item(Topic topic, const Part& item);
   void advance(bool is_closed);  // Sends bare pledges, where reports have not been enough.
+  bool has_waited(Milliseconds since_the_close) const {
+    return closed_at_ && outbox_.due(*closed_at_ + since_the_close);
+  }
   bool passes_gate() const { return passes_gate_; }
   const Bitmap& pledged() const { return pledged_; }
 

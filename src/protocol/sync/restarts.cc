@@ -60,11 +60,11 @@ void Restarts::on_message(LinkId link, const Message& message) {
   }
 }
 
-void Restarts::advance() {
+void Restarts::advance(bool is_calm) {
   if (offers_.empty() || checks_ != 0 || !outbox_.due(look_at_)) return;
   look_at_ = outbox_.now.steady + outbox_.timeouts.announce_after_close;
   outbox_.due(look_at_);
-  look_for_proofs();
+  if (!is_calm || peers_.newest_heard() > local_.head.epoch + 1) look_for_proofs();
 }
 
 void Restarts::look_for_proofs() {
@@ -127,7 +127,7 @@ void Restarts::on_quorum(Restart restart) {
 void Restarts::check(std::function<RestartProof()> proof, Epoch base, std::optional<LinkId> sender) {
   using Checked = std::expected<std::pair<RestartProof, std::vector<CommitteeKeys>>, std::string>;
   ++checks_;
-  outbox_.run(
+  outbox_.run_judging(
       lifetime_,
       [proof = std::move(proof), network = open().network, trusted = committee_hash(committee_of(base).value())] {
         Checked checked;
@@ -141,6 +141,8 @@ void Restarts::check(std::function<RestartProof()> proof, Epoch base, std::optio
         --checks_;
         if (checked) return accept(checked->first, checked->second);
         if (!sender) throw Error("the restart that this node has put together is not valid: {}", checked.error());
+        const Timeouts& timeouts = outbox_.timeouts;
+        look_at_ = outbox_.now.steady + std::min(timeouts.heartbeat, request_.attempts() * timeouts.announce);
         peers_.on_behalf_of(*sender, [&] { throw Invalid("{}", checked.error()); });
       });
 }

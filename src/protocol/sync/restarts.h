@@ -16,7 +16,8 @@ class Restarts {
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void on_quorum(Restart restart);                       // Of endorsements that continue the open epoch's head.
-  void advance();
+  // Anyone can offer a false proof, which takes seconds to check. So none is fetched while the log moves.
+  void advance(bool is_calm);
 
   // Once a restart has skipped the head's epoch: the one to enter in its place. Null until that is ready.
   std::shared_ptr<const Context> destination();

@@ -42,18 +42,29 @@ void StateSync::on_message(LinkId link, const Message& message) {
   if (state_.on_message(link, message)) open_state();
 }
 
+void StateSync::store(const Handover& checked) {
+  const Epoch last = checked.seal.statement.epoch;
+  outbox_.store(write_of(Table::kSeal, last, checked.seal));
+  outbox_.store(write_of(Table::kCommittee, last + 1, checked.successor));
+}
+
 void StateSync::on_handovers(LinkId link, const Handovers& reply) {
   const Genesis& genesis = network_->genesis;
   const Epoch before = committees_.rbegin()->first;
   Term term{network_->id, genesis.term_epochs, before, committees_.at(before)};
   for (const Handover& handover : reply.handovers) {
+    const Epoch next = handover.seal.statement.epoch + 1;
+    if (next < before &&
+        next == committees_.begin()->first + genesis.term_epochs) {  // A restart's base. An orphan may follow.
+      handover.check(network_->id, committees_.begin()->second);
+      store(handover);
+    }
     if (!term.ends_with(handover)) continue;
     term.hand_over(handover);
     if (trusted_ && genesis.term_start(trusted_->epoch) == term.start) trusted_->check(committee_hash(term.committee));
     if (committees_.size() > 1) committees_.erase(committees_.begin());
     committees_[term.start] = term.committee;
-    outbox_.store(write_of(Table::kSeal, term.start - 1, handover.seal));
-    outbox_.store(write_of(Table::kCommittee, term.start, handover.successor));
+    store(handover);
   }
   const std::optional<Decision>& recent = reply.recent;
   if (!recent || recent->header.epoch <= from_ || !committees_.contains(genesis.term_start(recent->header.epoch))) {

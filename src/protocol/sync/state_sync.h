@@ -21,6 +21,7 @@ class StateSync {
 
  private:
   void on_handovers(LinkId link, const Handovers& reply);
+  void store(const Handover& checked);
   void open_state();
 
   Outbox& outbox_;
