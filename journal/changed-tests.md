@@ -251,3 +251,15 @@ Nobody else has checked these.
 
 `SecondAddress.ThatIsSilent…` and `NotAsked.IsNotWonBySilenceOnOneFamily…` expected no answer where only IPv4 answers. That was version 1's report, which nodes no longer make. They now expect the time that is marked as over IPv4 alone, as every later version reports it.
 A model that did not write that change checked it, and asked for the first test's bound on the time.
+
+## Version 5 and the restart, on real nodes
+
+Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| Those of `relaunch` and `inherit` | Their code is gone. `faults.released` opens stores that 0.4.0 relaunched twice. The page's test launches a second network with `genesis`. |
+| `faults.directory.a_node_restarts_beside_…` | It read `directory_size` as the number of rows, which version 5 no longer states. The good copy now has a `network_size`, and that must stay. |
+| `faults.directory_feed.a_verdict_counts_…`, `faults.recipes.a_node_that_was_down_…` | They start on version 4. The first has a node of 0.4.0, and the second needs joiners with seats. |
+| `faults.offers` | Version 5 places a relay 120 km from its witnesses as closely as they are. It is now 290 km away. |
+| `faults.health.a_checkpoint_that_lies_beyond_the_log` | Weaker: for a stopped node `doctor` only warns, since a restart puts the epochs' numbers ahead of the calendar. It still fails once the node runs. |

@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: "{{ $value }} relays of {{ or $labels.machine $labels.instance }} are not verified: {{ $labels.reason }}"
           description: "driftway_relay_status names them, and `driftway-audit explain RELAY` shows the evidence."
+      - alert: DriftwayRelaysNotOffered
+        expr: count without (relay) (driftway_relay_verified == 1 and driftway_relay_offered == 0)
+        for: 1d
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value }} verified relays of {{ or $labels.machine $labels.instance }} are not offered to clients"
+          description: "Others of their country have stronger evidence. `driftway-audit explain RELAY` says what they lack."
       - alert: DriftwayVerdictLate
         expr: driftway_verdict_age_seconds > driftway_epoch_length_seconds * 7 / 6
         for: 1m

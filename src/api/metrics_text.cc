@@ -83,15 +83,18 @@ std::string counter_metrics(std::map<std::string, std::uint64_t> counters) {
 // Ids and machines' names are printable ASCII, in which fmt escapes just what Prometheus does.
 std::string relay_metrics(std::span<const RelayMetrics> relays) {
   std::string verified = family_heading("relay_verified", "1 if the last verdict verifies this relay.");
+  std::string offered =
+      family_heading("relay_offered", "1 if clients who ask for this relay's country are offered it.");
   std::string reasons = family_heading("relay_status", "Always 1. Its labels are this relay's status, and the reason.");
   for (const RelayMetrics& relay : relays) {
     std::string labels = fmt::format("relay={:?}", relay.id);
     if (!relay.machine.empty()) labels += fmt::format(",machine={:?}", relay.machine);
     verified += fmt::format("driftway_relay_verified{{{}}} {:d}\n", labels, relay.status == "verified");
+    offered += fmt::format("driftway_relay_offered{{{}}} {:d}\n", labels, relay.is_offered);
     reasons +=
         fmt::format("driftway_relay_status{{{},status={:?},reason={:?}}} 1\n", labels, relay.status, relay.reason);
   }
-  return verified + reasons;
+  return verified + offered + reasons;
 }
 
 }  // namespace driftway

@@ -35,6 +35,7 @@ struct RelayMetrics {
   std::string_view machine;  // May be empty.
   std::string_view status;
   std::string_view reason;
+  bool is_offered = false;
 };
 std::string relay_metrics(std::span<const RelayMetrics> relays);
 

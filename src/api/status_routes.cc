@@ -182,7 +182,10 @@ std::string metrics_by_relay(std::span<const RelayHealth> hosted) {
   std::vector<RelayMetrics> staying;
   for (const RelayHealth& relay : hosted) {
     if (relay.health == Health::kLeaving) continue;
-    staying.push_back({.id = relay.description.id, .status = relay.status(), .reason = relay.reason()});
+    staying.push_back({.id = relay.description.id,
+                       .status = relay.status(),
+                       .reason = relay.reason(),
+                       .is_offered = relay.finding && relay.is_offered});
   }
   return relay_metrics(staying);
 }

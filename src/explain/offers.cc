@@ -5,8 +5,10 @@
 
 namespace driftway {
 
-Offers::Offers(Verdict verdict, const State& of_its_epoch) : is_offered_(verdict.relays.size()) {
-  const Verdict table = table_of(std::move(verdict), of_its_epoch.roster, of_its_epoch.rules);
+Offers::Offers(Verdict verdict, const State& of_its_epoch)
+    : Offers(table_of(std::move(verdict), of_its_epoch.roster, of_its_epoch.rules)) {}
+
+Offers::Offers(const Verdict& table) : is_offered_(table.relays.size()) {
   for (const Audited& relay : table.relays) {
     claimed_.push_back(relay.claim.country);
     by_country_.try_emplace(relay.claim.country);

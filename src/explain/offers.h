@@ -19,6 +19,7 @@ struct Offer {
 // It runs the clients' own choice, on the table that they download.
 class Offers {
  public:
+  explicit Offers(const Verdict& table);
   Offers(Verdict verdict, const State& of_its_epoch);
 
   Offer of(std::size_t row) const;

@@ -10,8 +10,6 @@
 namespace driftway::watch {
 namespace {
 
-constexpr std::size_t kMostIdsInText = 200;
-
 std::string relays_counted(std::size_t count) { return fmt::format("{} relay{}", count, count == 1 ? "" : "s"); }
 
 // "20 relays of fra-3 lost verification". Empty if none did.
@@ -52,6 +50,7 @@ std::vector<Paragraph> paragraphs_of(const std::vector<Change>& changes) {
 std::string plain_subject(const Message& message) {
   if (message.event == kNoVerdict) return "No fresh verdict can be had";
   if (message.event == kVerdictAgain) return "Fresh verdicts are back";
+  if (message.event == kNotOffered) return "Verified relays are not offered to clients";
   if (message.event == kForgot) return "driftway-audit watch has lost its record";
   if (message.event == kTest) return "A test of driftway-audit watch";
   const std::string lost = headline(message.relays, kLost);

@@ -11,10 +11,13 @@ inline constexpr const char* kLost = "lost";
 inline constexpr const char* kRegained = "regained";
 inline constexpr const char* kNoVerdict = "no-verdict";
 inline constexpr const char* kVerdictAgain = "verdict-again";
+inline constexpr const char* kNotOffered = "not-offered";
 inline constexpr const char* kForgot = "forgot";
 inline constexpr const char* kTest = "test";
 // The reason of a change that only a later verdict shows, whose time it has. A loss then has its last epoch.
 inline constexpr const char* kMissed = "in-a-missed-verdict";
+
+inline constexpr std::size_t kMostIdsInText = 200;
 
 // One relay has lost or regained its verification.
 struct Change {

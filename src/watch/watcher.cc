@@ -14,6 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Watcher::Memory, format, network, epoch, clos
 namespace {
 
 constexpr std::size_t kMessageIdDigits = 20;
+constexpr const char* kPassedOverField = "passed_over_since_ms";  // Release 0.4.0 did not save it.
+constexpr Milliseconds kPassedOverForLong = std::chrono::days{1};
 
 const Finding* finding_in(const Verdict& verdict, const std::string& id) {
   const auto row = std::ranges::lower_bound(verdict.relays, id, {}, &Audited::id);
@@ -40,7 +42,11 @@ std::string_view advice_on(client::Cause cause) {
 
 Watcher::Watcher(Settings settings, std::string_view saved) : settings_(std::move(settings)) {
   try {
-    if (!saved.empty()) nlohmann::json::parse(saved).get_to(memory_);
+    if (!saved.empty()) {
+      const auto fields = nlohmann::json::parse(saved);
+      fields.get_to(memory_);
+      memory_.passed_over_since_ms = fields.value(kPassedOverField, memory_.passed_over_since_ms);
+    }
   } catch (const nlohmann::json::exception&) {
     throw Invalid("it is damaged, or is not a state of watch");
   }
@@ -49,7 +55,11 @@ Watcher::Watcher(Settings settings, std::string_view saved) : settings_(std::mov
   std::erase_if(memory_.waiting, [&](const Change& each) { return !memory_.relays.contains(each.id); });
 }
 
-std::string Watcher::saved() const { return nlohmann::json(memory_).dump() + "\n"; }
+std::string Watcher::saved() const {
+  nlohmann::json fields = memory_;
+  fields[kPassedOverField] = memory_.passed_over_since_ms;
+  return fields.dump() + "\n";
+}
 
 // A relay is expected to be verified, so one that is new to the watch and is not makes a change, which is due at once.
 // So are the changes of a machine whose relays now all stand alike, unless it has just lost them for several reasons.
@@ -129,6 +139,23 @@ void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now, bo
   // The end of a gap is told before what it hid.
   if (now < fresh_until && std::exchange(memory_.lacks_verdict, false)) post(kVerdictAgain, now, newest_in_words());
   post_changes(std::move(due), now);
+}
+
+void Watcher::see_passed_over(const std::set<std::string>& ids, WallTime now) {
+  std::erase_if(memory_.passed_over_since_ms, [&](const auto& each) { return !ids.contains(each.first); });
+  std::vector<std::string_view> due;
+  for (const std::string& id : ids) {
+    std::int64_t& since = memory_.passed_over_since_ms.try_emplace(id, memory_.closed_at_ms).first->second;
+    if (since > memory_.closed_at_ms - kPassedOverForLong.count()) continue;
+    since = INT64_MAX;
+    due.emplace_back(id);
+  }
+  if (due.empty()) return;
+  post(kNotOffered, now,
+       fmt::format("For a day, clients who ask for their country have not been offered {} of your relays, since others "
+                   "there have stronger evidence:\n  {:?}\nFor what they lack, run: driftway-audit explain RELAY "
+                   "--checkpoint FILE",
+                   due.size(), fmt::join(std::span(due).first(std::min(due.size(), kMostIdsInText)), ", ")));
 }
 
 std::string Watcher::newest_in_words() const {

@@ -42,6 +42,8 @@ class Watcher {
     std::map<std::string, Condition> relays;
     std::vector<Change> waiting;
     std::vector<Owed> owed;
+    // Verified relays that clients are not offered: since which close, or never once that has been told.
+    std::map<std::string, std::int64_t> passed_over_since_ms;
   };
 
   // `saved` is empty at first. Throws Invalid if it is not what this release's method of that name gave.
@@ -53,6 +55,9 @@ class Watcher {
   // Takes a checked verdict. One that was seen before tells only of relays that were not watched then.
   // One that `is_past` tells nothing of those.
   void see(const Verdict& verdict, WallTime fresh_until, WallTime now, bool is_past = false);
+  // After `see`, with the watched relays that the newest verdict verifies, and clients who ask for their country do not
+  // get. That comes and goes with a relay's rivals, so it is told only once it has lasted a day.
+  void see_passed_over(const std::set<std::string>& ids, WallTime now);
   // Before `see`, if some verdicts since the last one cannot be had. A relay's unbroken run shows a loss in those.
   void infer_changes_before(const Verdict& verdict, WallTime now);
   // To follow each try for a verdict, whatever came of it. `cause` is why there is none, if so.

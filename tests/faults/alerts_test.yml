@@ -37,7 +37,19 @@ tests:
         values: "_ 1x400"
       - series: 'driftway_relay_status{relay="d",machine="fra-3",status="pending",reason="pending"}'
         values: "_ 1x400"
+      - {series: 'driftway_relay_verified{relay="c",machine="fra-3"}', values: "1x1500"}
+      - {series: 'driftway_relay_offered{relay="c",machine="fra-3"}', values: "0x1500"}
+      - {series: 'driftway_relay_verified{relay="a",machine="fra-3"}', values: "0x1500"}
+      - {series: 'driftway_relay_offered{relay="a",machine="fra-3"}', values: "0x1500"}
     alert_rule_test:
+      - {alertname: DriftwayRelaysNotOffered, eval_time: 23h}
+      - alertname: DriftwayRelaysNotOffered
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: {severity: info, machine: fra-3}
+            exp_annotations:
+              summary: "1 verified relays of fra-3 are not offered to clients"
+              description: "Others of their country have stronger evidence. `driftway-audit explain RELAY` says what they lack."
       - {alertname: DriftwayDown, eval_time: 4m}
       - {alertname: DriftwaySeatNotVoting, eval_time: 3h}
       - alertname: DriftwayDown

@@ -125,10 +125,11 @@ class DirectoryFeedTest(NetworkTest):
         nodes = [self.tor_relay() for _ in range(4)]
         self.routers += strangers(76)
         self.make_genesis("--valid-epochs", 100, epoch_seconds=3)
-        told = self.publish().stderr
-        self.serve()
         if released := os.environ.get("RELEASED_PROGRAMS"):  # It takes the edition, and is outvoted.
             nodes[0].program = f"{released}/driftway-audit"
+            self.start_on_version_4()
+        told = self.publish().stderr
+        self.serve()
         for node in nodes:
             node.start("--new")
         need(lambda: all(node.latest() >= 1 for node in nodes), "the first verdict")

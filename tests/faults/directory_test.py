@@ -12,8 +12,10 @@ from network import PROGRAM, NetworkTest, attempt, need, until
 class DirectoryTest(NetworkTest):
     def test_a_node_restarts_beside_a_file_that_it_was_ignoring(self):
         (node,) = self.launch(1, epoch_seconds=3)
+        (node.folder / "directory.csv").write_text(f"id,key,address,network_size\n{node.directory_rows[0]},7\n")
+        need(lambda: node.get("/v1/epochs/latest/verdict.json")["directory_size"] == 7, "a verdict with the size")
         with (node.folder / "directory.csv").open("a") as file:
-            file.write(f"stranger,{'ab' * 32},\n")
+            file.write(f"stranger,{'ab' * 32},,\n")
         need(lambda: "last good directory" in node.log.read_text(), "the warning")
         node.stop(signal.SIGKILL)
         node.start()
@@ -23,7 +25,7 @@ class DirectoryTest(NetworkTest):
         promise(until(lambda: "address is empty" in node.tool("status").stderr), "status does not name the row")
         epoch = node.epoch()
         promise(until(lambda: node.latest() > epoch + 1), "the log stalls")
-        promise(node.get("/v1/epochs/latest/verdict.json")["directory_size"] == 1, "it unlisted its own relay")
+        promise(node.get("/v1/epochs/latest/verdict.json")["directory_size"] == 7, "it lost the last good copy")
 
     def test_a_change_is_read_once_descriptors_are_to_be_had_again(self):
         node = self.machine()

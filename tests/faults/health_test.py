@@ -141,7 +141,7 @@ class HealthTest(NetworkTest):
         (node,) = self.launch(1)
         node.stop()
         node.edit("archive =", f'checkpoint = "720:{"ab" * 32}"\narchive =')
-        promise(fails_with(node, "doctor", "yet to come"), "doctor passes a node that would never vote")
+        promise("yet to come" in node.tool("doctor").stdout, "doctor does not doubt a node that would never vote")
         node.start()
         need(node.status, "the node to answer")
         promise(fails_with(node, "doctor", "yet to come"), "doctor passes a node that never votes")

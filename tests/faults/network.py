@@ -244,6 +244,10 @@ class NetworkTest(unittest.TestCase):
         named = ["--network", "trial", "--seed", "5e" * 32, "--force", *TRUST_FOUNDERS, "--out", self.genesis]
         run(PROGRAM, "genesis", *requests, *named, *timing, *options)
 
+    def start_on_version_4(self) -> None:
+        """The genesis's first byte is one more than the version on which its network starts."""
+        self.genesis.write_bytes(bytes([5]) + self.genesis.read_bytes()[1:])
+
     def launch(self, nodes: int, *options: object, epoch_seconds: int = 6) -> list[Machine]:
         """Founds a network of that many more nodes of one relay each, and waits for its first verdict."""
         for _ in range(nodes):

@@ -8,9 +8,9 @@ from network import PROGRAM, NetworkTest, need, run
 
 class OffersTest(NetworkTest):
     def test_a_verified_relay_that_clients_pass_over_is_told_so(self):
-        """Its witnesses are in Karlsruhe, and it claims Saarlouis, so they cannot place it as closely as each other."""
+        """Its witnesses are in Karlsruhe, and it claims Dortmund, so they cannot place it as closely as each other."""
         offered, *_ = [self.machine(claim="DE,49.0,8.4") for _ in range(5)]
-        passed_over = self.machine(claim="DE,49.3,6.8")
+        passed_over = self.machine(claim="DE,51.5,7.5")
         self.launch(0, "--valid-epochs", 100, epoch_seconds=3)
         need(lambda: offered.is_verified() and passed_over.is_verified(), "both to be verified")
         fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", offered.url, "--format", "ids"]
@@ -25,6 +25,7 @@ class OffersTest(NetworkTest):
             for command in ("status", "doctor"):
                 done = node.tool(command)
                 self.assertEqual((done.returncode, "not offered" in done.stdout), (0, not is_offered), done.stdout)
+            self.assertIn(f'offered{{relay="{node.name}r0"}} {is_offered:d}', node.request("/metrics")[1].decode())
             self.assertIn(f",1,1,{is_offered:d},", node.tool("status", "--format", "csv").stdout)
         overview = offered.get("/v1/epochs/latest/overview")["relays"]
         self.assertEqual([row[0] for row in overview if row[9]], listed)

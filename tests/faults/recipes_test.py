@@ -34,6 +34,7 @@ class RecipesTest(NetworkTest):
         first, second, lagging, taker = founders = [self.machine() for _ in range(4)]
         old = self.machine(4, founder=False)
         self.make_genesis("--seats", 8, "--term-epochs", 4)
+        self.start_on_version_4()  # Under version 5, joiners wait 72 epochs for a seat.
         for node in founders:
             node.start("--new")
         need(lambda: all(node.epoch() >= 1 for node in founders), "epoch 1")

@@ -44,6 +44,18 @@ class WatcherTest : public testing::Test {
   Message last;
 };
 
+TEST_F(WatcherTest, ARelayThatIsPassedOverForADayIsToldOnce) {
+  std::vector<std::uint32_t> told_in;
+  for (std::uint32_t epoch = 1; epoch < 100; ++epoch) {
+    see(epoch, well);
+    watcher.see_passed_over(epoch == 10 || epoch == 70 ? std::set<std::string>{} : std::set<std::string>{"b1"}, {});
+    if (!told().empty()) told_in.push_back(epoch);
+  }
+  EXPECT_THAT(told_in, ElementsAre(35, 95));
+  EXPECT_EQ(last.event, kNotOffered);
+  EXPECT_THAT(last.text(), HasSubstr("\"b1\""));
+}
+
 TEST_F(WatcherTest, AWholeMachineIsToldAtOnceAndOnlyOnce) {
   see(1, well);
   EXPECT_THAT(told(), IsEmpty());

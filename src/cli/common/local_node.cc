@@ -90,7 +90,7 @@ void LocalNode::require_taking_part(const std::optional<TrustedCommittee>& check
     if (knows_of_no_later && checkpoint && checkpoint->epoch.value >= open) {
       cause = fmt::format(
           ". Its `checkpoint` names epoch {}, but the open one is {}, and it does not vote until the first is sealed. "
-          "Set an earlier one, or none after a relaunch",
+          "Set an earlier one, or none after a new launch",
           checkpoint->epoch.value, open);
     }
     throw Error("the node has not caught up with its peers{}", cause);

@@ -2,8 +2,8 @@
 // incomplete epoch, since an operator needs it most when the log has stalled.
 #pragma once
 
+#include "client/checkpoint.h"
 #include "http/client/egress.h"
-#include "log/term.h"
 
 namespace driftway {
 
@@ -12,11 +12,10 @@ struct NewestSeal {
   std::optional<Statement> sealed;  // Checked, and of the trusted term or a later one.
   Digest committee;                 // The hash of the one that signed it.
   std::string problem;              // Why it has shown no more.
-
-  void note(const Term& signers, const Statement& checked);
 };
 
 // Asks all of the sources, side by side, for at most a minute each. It believes only what follows from `trusted`.
-std::vector<NewestSeal> newest_seals(const Egress& egress, std::span<const std::string> sources, const Term& trusted);
+std::vector<NewestSeal> newest_seals(const Egress& egress, std::span<const std::string> sources,
+                                     const client::Checkpoint& trusted);
 
 }  // namespace driftway

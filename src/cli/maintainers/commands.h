@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/common/telling.h"
+#include "http/client/url.h"
 #include "log/genesis.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
@@ -28,6 +29,8 @@ struct GenesisOptions {
   std::filesystem::path model;
   std::filesystem::path history;
   std::string standing_before;
+  std::filesystem::path standing_from;
+  std::filesystem::path old_genesis;
   bool trust_every_founder = false;
   bool force = false;
 };
@@ -44,6 +47,8 @@ struct DirectoryOptions {
   std::filesystem::path key;
   std::filesystem::path out;
   std::uint32_t valid_epochs = 24;
+  Url node;
+  std::uint32_t silent_epochs = 30 * 24;
   std::string format = "csv";
   bool force = false;
 };

@@ -1,4 +1,5 @@
 // directory: a maintainer makes the next edition of the directory.
+#include "api/remote_archive.h"
 #include "base/clock.h"
 #include "base/quoted_text.h"
 #include "cli/common/doubts.h"
@@ -11,6 +12,7 @@
 #include "files/patch.h"
 #include "files/utc_time.h"
 #include "http/json.h"
+#include "log/gaps.h"
 
 namespace driftway {
 namespace {
@@ -85,6 +87,23 @@ std::string listed_rows_as(std::string_view format, const ListedRows& rows, std:
   return json_text({{"relays", std::move(relays)}, {"skipped", draft.skipped}}) + "\n";
 }
 
+// Silence takes no place away, so only the maintainers can keep the dead from adding up to a stall. This is advice, on
+// one node's word, so a failure does not hold up the edition.
+void tell_of_silent_relays(const DirectoryOptions& options, const Network& network, const ListedRelays& listed) try {
+  const RemoteArchive node(Egress::of_environment({options.node}), options.node, network.genesis.term_epochs);
+  const Epoch last = node.last_complete();
+  require(node.load_required<Seal>(Table::kSeal, last, "seal").statement.network == network.id,
+          "it serves another network");
+  const Epoch since = Gaps::of(node).back_from(last, options.silent_epochs);
+  for (const Relay& relay : node.load_required<State>(Table::kState, last, "state").roster) {
+    const Epoch heard = relay.last_report.value_or(relay.last_change);
+    if (heard >= since || !listed.contains(relay.id())) continue;
+    tell("relay {:?} has been silent since epoch {}: add it to --exclude", relay.id(), heard.value);
+  }
+} catch (const Error& cause) {
+  tell("cannot tell which relays are silent: {}", cause.what());
+}
+
 }  // namespace
 
 void run_directory(const DirectoryOptions& options) {
@@ -138,6 +157,8 @@ void run_directory(const DirectoryOptions& options) {
   } else {
     tell("{} of the network's {} relays are listed", draft.relays.size(), draft.network_size);
   }
+
+  if (!options.node.empty()) tell_of_silent_relays(options, *network, draft.relays);
 
   if (!key) {
     ListedRows rows;

@@ -7,8 +7,10 @@
 #include "config/node_files.h"
 #include "explain/relay_health.h"
 #include "files/claim_csv.h"
+#include "files/content.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
+#include "node/epoch_export.h"
 #include "study/model_csv.h"
 
 namespace driftway {
@@ -32,7 +34,28 @@ bool is_rehearsal(std::span<const Description> founders) {
   });
 }
 
-Roster founders_of(const GenesisOptions& options, Doubts& doubts) {
+// The standing of every relay after the exported epoch, as if they had all just left.
+FormerRelays exported_standing(const GenesisOptions& options) {
+  const std::shared_ptr<const Network> old = read_genesis_file(options.old_genesis);
+  const std::string file = read_file(options.standing_from);
+  Outcome last;
+  try {
+    last = recompute(old, decode<EpochExport>(bytes_of(file)));
+  } catch (const Invalid& cause) {
+    throw Error("{} fails the check: {}", options.standing_from.string(), binary_fault(file, cause));
+  }
+  tell("standing is as of epoch {}, which closed at {}", last.statement.epoch.value,
+       utc_text(last.statement.closed_at));
+  FormerRelays former = std::move(last.next.former);
+  for (const Relay& relay : last.next.roster) remember(former, relay);
+  for (FormerRelay& each : former) {
+    if (each.standing.verified_since) each.standing.verified_since = Epoch{0};  // Epochs count from 0 again.
+  }
+  return former;
+}
+
+// It takes the founders' standing out of `former`. The other relays get theirs back when they enrol.
+Roster founders_of(const GenesisOptions& options, FormerRelays& former, Doubts& doubts) {
   const std::vector<std::filesystem::path> files(options.requests.begin(), options.requests.end());
   Roster founders = read_founders(options.genesis.name, files);
   const auto directory =
@@ -48,7 +71,13 @@ Roster founders_of(const GenesisOptions& options, Doubts& doubts) {
     if (const auto problem = claim_problem(founder.entry.description.claim)) {
       tell("founder {:?} cannot be verified: {}", founder.id(), *problem);
     }
-    if (options.history.empty()) founder.standing = KeptStanding::of_founder();
+    if (!options.standing_from.empty()) {
+      founder.standing = reclaim(former, founder.entry.description, founder.entry.key).value_or(KeptStanding{});
+      if (!founder.standing.witness)
+        tell("founder {:?} gets no standing: it had none with this key and claim", founder.id());
+    } else if (options.history.empty()) {
+      founder.standing = KeptStanding::of_founder();
+    }
   }
   if (directory && directory->relays_in_network() > founders.size()) {
     tell(
@@ -64,7 +93,7 @@ Roster founders_of(const GenesisOptions& options, Doubts& doubts) {
     for (const auto& [id, cause] : grant_standing(founders, options.history, before)) {
       tell("founder {:?} gets no standing: {}", id, cause);
     }
-  } else if (!options.trust_every_founder && !is_rehearsal(descriptions)) {
+  } else if (options.standing_from.empty() && !options.trust_every_founder && !is_rehearsal(descriptions)) {
     throw Error(
         "say which founders are witnesses from the first epoch, since liars among those can vouch for each other. "
         "Give --history and --standing-before to take only old claims, or --trust-every-founder to take all");
@@ -86,7 +115,9 @@ void run_genesis(const GenesisOptions& options) {
     doubts.check_first_close(genesis.first_close);
   }
   if (!options.model.empty()) genesis.audit.model = read_model(options.model);
-  genesis.founders = founders_of(options, doubts);
+  if (!options.standing_from.empty()) genesis.former = exported_standing(options);
+  genesis.founders = founders_of(options, genesis.former, doubts);
+  age(genesis.former);
   genesis.check();
   if (genesis.term_epochs * genesis.epoch_length > client::kLongestTrust) {
     doubts.add(fmt::format("with a term of over {} days, there are times when no node has a checkpoint for new ones",
@@ -97,8 +128,8 @@ void run_genesis(const GenesisOptions& options) {
     genesis.first_close = now - now.time_since_epoch() % genesis.epoch_length + 2 * genesis.epoch_length;
   }
 
-  const auto with_standing = std::ranges::count(genesis.founders, KeptStanding::of_founder(),
-                                                [](const Relay& founder) { return founder.standing; });
+  const auto with_standing =
+      std::ranges::count_if(genesis.founders, [](const Relay& founder) { return founder.standing.witness; });
   if (with_standing == 0) throw Error("no founder would have standing, so no relay could ever be verified");
   doubts.settle(options.force);
   write_file_atomically(options.out, text_of(encode(genesis)));

@@ -34,10 +34,16 @@ void add_genesis(CLI::App& program) {
                      .option("--standing-before", options.standing_before, "DATE",
                              "Give standing only to founders whose claim is older than this")
                      ->needs(history));
+  CLI::Option* exported = command
+                              .option("--standing-from", options.standing_from, "FILE",
+                                      "Or an export of a network that cannot be restarted: keep its standing")
+                              ->excludes(history);
+  exported->needs(
+      command.option("--old-genesis", options.old_genesis, "FILE", "That network's genesis")->needs(exported));
   command.app
       ->add_flag("--trust-every-founder", options.trust_every_founder,
                  "Give all founders standing, with no history. Liars among them can then vouch for each other")
-      ->excludes(history);
+      ->excludes(history, exported);
   command.app->add_flag("--force", options.force, kForceHelp);
 }
 
@@ -69,6 +75,9 @@ void add_directory(CLI::App& program) {
   command.number("--valid-epochs", options.valid_epochs, "After so long, nodes call this edition stale")
       ->check(CLI::Range(1, 100'000))
       ->needs(out);
+  CLI::Option* node =
+      command.option("--node", options.node, "URL", "Name the relays that its log shows to be silent")->needs(genesis);
+  command.number("--silent-epochs", options.silent_epochs, "For so long")->needs(node);
   command.option("--format", options.format, "", "Of what is printed")->check(CLI::IsMember({"csv", "json"}));
   command.app->add_flag("--force", options.force, "Go on with a source that is old, or that may not be whole");
   command.app->parse_complete_callback([=] {

@@ -179,16 +179,32 @@ class Doctor {
     return fmt::format("within {} s of {}", kLargestClockError.count(), options_.node);
   }
 
+  // Only a restart can put the epochs' numbers ahead of the calendar.
+  std::string words_on_checkpoint() const {
+    if (!network_ || !config_.checkpoint) return "";
+    const Genesis& genesis = network_->genesis;
+    const std::int64_t epochs = config_.checkpoint->epoch.value;
+    if (genesis.first_close + (epochs - 1) * genesis.epoch_length <= SystemClock().now().wall) return "";
+    return fmt::format(
+        ". Its `checkpoint` names epoch {}, which has yet to come unless the network was restarted, and it "
+        "does not vote until then. If that is of an earlier network, remove it",
+        epochs);
+  }
+
   std::string node() {
     try {
       running_ = LocalNode::at(egress_, local_url(config_));
     } catch (const Error& cause) {
       if (network_) refuse_old_trust(network_->genesis, state_, config_.checkpoint, SystemClock().now().wall);
-      throw Doubt("it does not seem to be running: {}", cause.what());
+      throw Doubt("it does not seem to be running: {}{}", cause.what(), words_on_checkpoint());
     }
     const Json& status = running_->status;
     if (network_) running_->require_network(network_->id);
-    running_->require_health(config_);
+    try {
+      running_->require_health(config_);
+    } catch (const Error& cause) {
+      throw Error("{}{}", cause.what(), status.at("caught_up") == true ? "" : words_on_checkpoint());
+    }
     return fmt::format("running and caught up, with {} peers", status.at("peers").get<int>());
   }
 

@@ -5,8 +5,8 @@
 namespace driftway {
 namespace {
 
-constexpr std::uint32_t kMissedEpochsThatAllKeep = 47;  // With the newest, a default node's recent ones.
-constexpr Seconds kLongestFruitlessLookBack{120};       // The newest verdict's message waits for it.
+constexpr std::size_t kMissedEpochsThatAllKeep = 47;  // With the newest, a default node's recent ones.
+constexpr Seconds kLongestFruitlessLookBack{120};     // The newest verdict's message waits for it.
 constexpr std::string_view kSeenCommitteeFile = "seen.checkpoint";
 
 std::optional<client::Client> client_saved_in(const std::filesystem::path& state) {
@@ -39,43 +39,58 @@ void MissedVerdicts::note_committee(Epoch seen) {
 void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest, const Take& after_gap, const Take& take) {
   const Epoch end = newest.verdict.epoch;
   if (end <= seen + 1) return;
-  const std::uint32_t missed = end.value - seen.value - 1;
-  std::uint32_t unseen = missed;
-  Epoch whole_up_to = seen + 1;  // From the last verdict taken.
   Random random(system_entropy(), "missed verdicts");
   const std::optional<client::Client> saved = client_saved_in(session_.state);
   const auto former = saved ? saved->known_mirrors() : std::vector<client::MirrorAddress>{};  // A bad hour names none.
-  const auto next_deadline = [&] { return clock_.now().steady + kLongestFruitlessLookBack; };
-  SteadyTime deadline = next_deadline();
-  const Epoch recent = end - std::min(missed, kMissedEpochsThatAllKeep);
-  for (Epoch epoch = seen + 1; trusted_ && epoch < end; epoch = epoch + 1) {
-    if (clock_.now().steady >= deadline) {
-      if (epoch > recent) break;
-      epoch = recent;
-      deadline = next_deadline();
-    }
-    std::optional<Verdict> verdict;
-    const auto get = [&](const client::Source& source) {
-      verdict = client::past_verdict(*trusted_, epoch, source, clock_.now().wall);
-      --unseen;
-      if (epoch == whole_up_to) whole_up_to = epoch + 1;
-      deadline = next_deadline();
-    };
-    // Drawn for each epoch, since a mirror rations its old ones.
+  // Drawn each time, since a mirror rations its old epochs.
+  const auto ask = [&](const std::function<void(const client::Source&)>& get) {
     const std::vector<std::string> sources =
         session_.sources.empty() ? client::draw_mirrors(client::mirrors_of(newest.verdict), random, former)
                                  : session_.sources;
-    const std::vector<client::Problem> problems =
-        client::ask_in_turn(sources, *session_.new_transport({}), {.run = get});
+    return client::ask_in_turn(sources, *session_.new_transport({}), {.run = get});
+  };
+
+  std::vector<client::Skip> skips;
+  if (trusted_ && newest.restarted_at > seen) {
+    ask([&](const client::Source& source) {
+      client::Checkpoint ahead = *trusted_;
+      client::follow_to(ahead, end, source);
+      skips = std::move(ahead.trail.restarts);
+    });
+  }
+  std::vector<Epoch> missed;
+  for (Epoch epoch = seen + 1; epoch < end; epoch = epoch + 1) {
+    const auto has_it = [&](const client::Skip& skip) { return skip.base < epoch && epoch < skip.first_epoch; };
+    if (std::ranges::none_of(skips, has_it)) missed.push_back(epoch);
+  }
+
+  std::size_t unseen = missed.size();
+  std::size_t whole_up_to = 0;  // From the last verdict taken.
+  const auto next_deadline = [&] { return clock_.now().steady + kLongestFruitlessLookBack; };
+  SteadyTime deadline = next_deadline();
+  const std::size_t recent = missed.size() - std::min(missed.size(), kMissedEpochsThatAllKeep);
+  for (std::size_t turn = 0; trusted_ && turn < missed.size(); ++turn) {
+    if (clock_.now().steady >= deadline) {
+      if (turn > recent) break;
+      turn = recent;
+      deadline = next_deadline();
+    }
+    std::optional<Verdict> verdict;
+    const std::vector<client::Problem> problems = ask([&](const client::Source& source) {
+      verdict = client::past_verdict(*trusted_, missed[turn], source, clock_.now().wall);
+      --unseen;
+      if (turn == whole_up_to) whole_up_to = turn + 1;
+      deadline = next_deadline();
+    });
     if (verdict) {
-      if (std::exchange(whole_up_to, epoch + 1) <= epoch) after_gap(*verdict);
+      if (std::exchange(whole_up_to, turn + 1) <= turn) after_gap(*verdict);
       take(*verdict);
     } else if (!problems.empty()) {
-      session_.notice(fmt::format("for epoch {}, passed over {}: {}", epoch.value, problems.front().source,
+      session_.notice(fmt::format("for epoch {}, passed over {}: {}", missed[turn].value, problems.front().source,
                                   problems.front().cause));
     }
   }
-  if (whole_up_to < end) after_gap(newest.verdict);
+  if (whole_up_to < missed.size()) after_gap(newest.verdict);
   if (unseen == 0) return;
   session_.notice(fmt::format(
       "{} of the verdicts between epochs {} and {} cannot be had, so a loss in them is told without its reason", unseen,

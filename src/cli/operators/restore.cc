@@ -44,7 +44,7 @@ std::vector<NewestSeal> seals_for(const InitOptions& options, WallTime now, Rand
   std::vector<NewestSeal> seals = newest_seals(
       options.egress(),
       options.sources.empty() ? client::draw_mirrors(trusted.mirrors, random, start.former_mirrors()) : options.sources,
-      {trusted.network, trusted.term_epochs, trusted.term_start, trusted.committee});
+      trusted);
   const bool has_any = std::ranges::any_of(seals, [](const NewestSeal& each) { return each.sealed.has_value(); });
   std::erase_if(seals, [&](const NewestSeal& each) {
     if (!each.sealed && (!has_any || !options.sources.empty()))

@@ -7,6 +7,7 @@
 #include "cli/operators/missed_verdicts.h"
 #include "cli/operators/watch_metrics.h"
 #include "client/system/follower.h"
+#include "explain/offers.h"
 #include "node/logging.h"
 #include "watch/rounds.h"
 
@@ -179,6 +180,17 @@ class WatchRun {
     }
   }
 
+  std::set<std::string> passed_over_in(const Verdict& table) const {
+    const Offers offers(table);
+    std::set<std::string> ids;
+    for (std::size_t row = 0; row < table.relays.size(); ++row) {
+      const std::string& id = table.relays[row].id;
+      const bool is_verified = table.findings[row].status == Status::kVerified;
+      if (is_verified && !offers.of(row).is_made && watcher_.relays().contains(id)) ids.insert(id);
+    }
+    return ids;
+  }
+
   // A verdict is fresh until its successor is an epoch and a half late, so that one incomplete epoch wakes nobody.
   void see(const client::Snapshot& snapshot, WallTime now) {
     const Verdict& verdict = snapshot.verdict;
@@ -186,6 +198,7 @@ class WatchRun {
     see_those_before(snapshot, now);
     watcher_.see(verdict, std::min(late, snapshot.statement.valid_until), now);
     if (std::exchange(shown_, verdict.epoch) == verdict.epoch) return;
+    watcher_.see_passed_over(passed_over_in(verdict), now);
     if (metrics_) metrics_->show(verdict);
     const auto& relays = watcher_.memory().relays;
     tell("epoch {} verifies {} of the {} watched", verdict.epoch.value,

@@ -13,7 +13,8 @@ void WatchMetrics::show(const watch::Watcher& watcher) {
   std::vector<RelayMetrics> relays;
   relays.reserve(memory.relays.size());
   for (const auto& [id, condition] : memory.relays) {
-    relays.push_back({id, watcher.relays().at(id), condition.status, condition.reason});
+    relays.push_back({id, watcher.relays().at(id), condition.status, condition.reason,
+                      condition.status == "verified" && !memory.passed_over_since_ms.contains(id)});
   }
   const std::scoped_lock lock(mutex_);
   of_watcher_ =
