@@ -55,6 +55,14 @@ paths:
       parameters:
         - {name: first, in: path, required: true, description: Its first epoch., schema: {$ref: "#/components/schemas/Whole"}}
       responses: *bytes
+  /v1/endorsements:
+    post:
+      tags: [local]
+      summary: Have the node endorse a restart. The body is the proposal, signed with the key of one of its relays.
+      requestBody: {required: true, content: {text/plain: {}}}
+      responses:
+        "200": {description: The endorsement is on its disk., content: {application/json: {}}}
+        default: *error
   /v1/epochs/{epoch}:
     parameters: &epoch [{$ref: "#/components/parameters/Epoch"}]
     get:
@@ -450,6 +458,21 @@ components:
         voting: {type: boolean}
         abstains_because: {type: string}
         waits_because: {type: string, description: "What keeps a closed epoch from being decided, if the node can tell."}
+        restart:
+          type: object
+          additionalProperties: false
+          minProperties: 8
+          properties:
+            pledged_percent: {type: integer, description: "Of the regular relays, for the open epoch so far. It takes 60."}
+            last_pledged_percent: *maybeInteger
+            lacks_pledges: {type: boolean}
+            stalled: {type: boolean, description: The open epoch is so overdue that the node would endorse a restart.}
+            pledges_from: *whole
+            endorsed: &restartRecord {type: [object, "null"], properties: {hash: *hash, base: *whole, first_epoch: *whole}}
+            endorsed_percent: *whole
+            last: *restartRecord
+        expected_relays: *maybeInteger
+        network_relays: *maybeInteger
         rules: *whole
         upgrade: {type: [object, "null"], properties: {rules: *whole, starts: *whole}}
         roster_size: *whole
@@ -459,7 +482,7 @@ components:
         waiting_changes: *whole
         probe_warning: {type: string}
         counters: {type: object, additionalProperties: {type: integer}}
-      minProperties: 33
+      minProperties: 36
     RelayHistory:
       type: object
       additionalProperties: false

@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: "The verdict at {{ $labels.instance }} is overdue"
           description: "If every node says so, the network has stalled. Otherwise this one is cut off."
+      - alert: DriftwayFewPledges
+        expr: min without (instance) (driftway_pledged_percent) < 80
+        for: 3h
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }}% of the network's regular relays pledge"
+          description: "The log stops below 60%. Its maintainers should unlist the relays that are gone."
       - alert: DriftwayEpochIncomplete
         expr: max without (instance) (driftway_last_epoch_incomplete) == 1
         labels: {severity: warning}

@@ -36,7 +36,8 @@ struct ApiSources {
   std::shared_ptr<AccountsShelf> accounts = std::make_shared<AccountsShelf>();
   std::shared_ptr<RefreshFiles> refresh_files = std::make_shared<RefreshFiles>();
   std::filesystem::path data_folder;
-  std::size_t memory_bytes = SIZE_MAX;  // That the node may use.
+  std::size_t memory_bytes = SIZE_MAX;                             // That the node may use.
+  std::function<std::optional<Admission>(RestartRecord)> endorse;  // As `submit`.
   WorkRation::CpuTime cpu_time = thread_cpu_time;
   std::shared_ptr<Worker> worker = std::make_shared<Worker>();
 };

@@ -12,6 +12,7 @@ struct CounterHelp {
 };
 
 inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
+    {"bare_pledges", "Pledges that this node sent after a close, since the reports carried too few."},
     {"blocks_dropped", "Blocks that this node let go of while it voted on an epoch."},
     {"blocks_judged", "Blocks whose verdict this node has computed."},
     {"directory_errors", "Times that the directory could not be read, so that the last good one was kept."},
@@ -67,6 +68,7 @@ inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"reports_sent_straight_to_members",
      "Times that reports went straight to members, since gossip showed no progress."},
     {"requests_over_allowance", "Requests from peers that had used up their allowance."},
+    {"restarts", "Restarts of the network that this node has followed."},
     {"rule_failures", "Times that the scoring rule failed on a block."},
     {"steps", "Events that the protocol has handled."},
     {"store_commits", "Transactions written to the store."},

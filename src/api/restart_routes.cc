@@ -1,9 +1,11 @@
-// The restarts that the log has had.
+// The restarts that the log has had, and an operator's word that the node is to endorse one.
 #include <fmt/ranges.h>
 
 #include <set>
 
 #include "api/route.h"
+#include "directory/restart_notice.h"
+#include "http/json.h"
 
 namespace driftway {
 namespace {
@@ -28,11 +30,31 @@ HttpResponse restart_proof(const Call& call) {
                                 [&] { return binary_response(call.stored(Table::kRestart, first, "restart")); }));
 }
 
+// Any user of the machine, and any web page that one has open, can post here. So the operator signs with a relay's key.
+HttpResponse endorse(const Call& call) {
+  std::optional<RestartNotice> notice;
+  try {
+    notice = RestartNotice::parse(call.request.body, "it", call.sources.network->id, call.genesis().term_epochs);
+  } catch (const Error& cause) {
+    throw HttpError(HttpStatus::kBadRequest, "body", "{}", cause.what());
+  }
+  const auto has_signed = [&](const RelayHealth& relay) { return notice->is_signed_by(relay.key); };
+  if (std::ranges::none_of(call.sources.hosted(), has_signed)) {
+    throw HttpError(HttpStatus::kBadRequest, "body", "no relay of this node has signed it");
+  }
+  const std::optional<Admission> answer = call.sources.endorse(notice->record());
+  if (!answer) throw HttpError(HttpStatus::kUnavailable, "node", "this node is too busy: try again");
+  if (answer->kind == Admission::Kind::kNotYet) throw HttpError(HttpStatus::kUnavailable, "node", "{}", answer->cause);
+  if (answer->kind == Admission::Kind::kInvalid) throw HttpError(HttpStatus::kBadRequest, "body", "{}", answer->cause);
+  return json_response({{"record", notice->record().hash()}});
+}
+
 }  // namespace
 
 void add_restart_routes(Routes& routes) {
   routes.push_back({"GET", "/v1/restarts/index", Audience::kPublic, restart_index});
   routes.push_back({"GET", "/v1/restarts/{first}", Audience::kPublic, restart_proof});
+  routes.push_back({"POST", "/v1/endorsements", Audience::kLocal, endorse});
 }
 
 }  // namespace driftway

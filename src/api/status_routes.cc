@@ -3,6 +3,7 @@
 #include "api/metrics_text.h"
 #include "api/route.h"
 #include "directory/directory_file.h"
+#include "explain/restart_words.h"
 #include "http/json.h"
 
 namespace driftway {
@@ -51,6 +52,34 @@ std::string keys_run_elsewhere(const NodeView& view) {
       short_list(ids), last.value);
 }
 
+// Of the open epoch, as the gauge of adoption.
+std::optional<std::size_t> expected_relays(const NodeView& view) {
+  const std::shared_ptr<const Context> context = view.context.lock();
+  return context && context->takes_attendance() ? std::optional(context->expected.count()) : std::nullopt;
+}
+
+std::optional<std::uint32_t> network_relays(const Call& call) {
+  const auto last = call.view.last_complete.and_then(
+      [&](Epoch epoch) { return call.sources.archive.load<Decision>(Table::kDecision, epoch); });
+  return last && last->header.directory_size != 0 ? std::optional(last->header.directory_size) : std::nullopt;
+}
+
+Json record_json(const std::optional<RestartRecord>& record) {
+  return record ? Json{{"hash", record->hash()}, {"base", record->base}, {"first_epoch", record->first_epoch()}}
+                : Json();
+}
+
+Json restart_json(const RestartView& restart) {
+  return {{"pledged_percent", restart.pledged_percent},
+          {"last_pledged_percent", or_null(restart.last_pledged_percent)},
+          {"lacks_pledges", restart.lacks_pledges},
+          {"stalled", restart.is_stalled},
+          {"pledges_from", restart.floor},
+          {"endorsed", record_json(restart.endorsed)},
+          {"endorsed_percent", restart.endorsed_percent},
+          {"last", record_json(restart.last)}};
+}
+
 // What its operator must see to. `status`, `doctor` and the alert all go by this list.
 std::vector<std::string> troubles(const Call& call) {
   const NodeView& view = call.view;
@@ -80,6 +109,9 @@ std::vector<std::string> troubles(const Call& call) {
         : !view.caught_up && view.newest_heard > view.epoch ? "The node is behind its peers"
                                                             : "Either too few of the committee are up and voting, or "
                                                               "this node is cut off from them, or its clock is fast"));
+    if (view.restart.is_stalled && view.newest_heard <= view.epoch && !view.restart.endorsed) {
+      found.back() += fmt::format(". {}", kWhatEndsAStall);
+    }
   } else if (view.waits_because.contains("the log is paused")) {
     found.push_back(view.waits_because);
   }
@@ -139,9 +171,12 @@ HttpResponse status(const Call& call) {
       {"voting", view.voting},
       {"abstains_because", view.abstains_because},
       {"waits_because", view.waits_because},
+      {"restart", restart_json(view.restart)},
       {"rules", view.rules},
       {"upgrade", view.upgrade ? Json{{"rules", view.upgrade->version}, {"starts", view.upgrade->starts}} : Json()},
       {"roster_size", view.roster_size},
+      {"expected_relays", or_null(expected_relays(view))},
+      {"network_relays", or_null(network_relays(call))},
       {"enrolled_relays", view.enrolled_relays},
       {"reports_held", view.reports_held},
       {"peers", view.peers},
@@ -217,6 +252,20 @@ HttpResponse metrics(const Call& call) {
   gauge("seats", "Committee seats that the node's relays hold.", view.seats.size());
   gauge("peers", "Links to other nodes.", view.peers);
   gauge("roster_relays", "Relays in the roster.", view.roster_size);
+  if (const auto expected = expected_relays(view))
+    gauge("expected_relays", "Those of them that are expected to report.", *expected);
+  if (const auto all = network_relays(call))
+    gauge("network_relays", "All of the network's relays, by the last verdict.", *all);
+  if (const auto pledged = view.restart.last_pledged_percent) {
+    gauge("pledged_percent", "The regular relays that pledged in the last epoch. The log stops below 60.", *pledged);
+  }
+  gauge("lacks_pledges", "1 while a closed epoch waits for pledges.", int{view.restart.lacks_pledges});
+  gauge("stalled", "1 once the open epoch is so overdue that the node would endorse a restart.",
+        int{view.restart.is_stalled});
+  gauge("restart_endorsed_percent", "The relays that have endorsed the same restart as this node. It takes 60.",
+        view.restart.endorsed_percent);
+  gauge("restarted_at_epoch", "The first epoch after the network's last restart, or 0.",
+        view.restart.last ? view.restart.last->first_epoch().value : 0);
   gauge("enrolled_relays", "Relays of this node that are in the roster.", view.enrolled_relays);
   gauge("reports_held", "Reports held for this epoch.", view.reports_held);
   gauge("last_epoch_incomplete", "1 if too little was measured for a verdict.", int{last_epoch_incomplete(call)});

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "directory/restart_notice.h"
 #include "files/csv_records.h"
 #include "files/patch.h"
 #include "files/utc_time.h"
@@ -19,8 +20,9 @@ std::string through_signed_line(std::string_view text) {
   return std::string(text.substr(0, mark + first_line_size(text.substr(mark))));
 }
 
-std::string patch_url(std::string url) {
-  return url.insert(std::min(url.find_first_of("?#"), url.size()), kPatchSuffix);
+Url with_suffix(const Url& url, const char* suffix) {
+  std::string text = url.with_secret();
+  return text.insert(std::min(text.find_first_of("?#"), text.size()), suffix);
 }
 
 bool ends_its_line(std::string_view text) { return text.ends_with('\n') || text.ends_with('\r'); }
@@ -47,6 +49,18 @@ bool may_have_lost_rows(const std::vector<std::string>& old_order, EmptyLines be
 }
 
 }  // namespace
+
+std::optional<RestartFile> restart_file_beside(const DirectoryFeed& feed, const std::stop_token& stop) try {
+  if (feed.url.empty()) {
+    const std::string file = feed.file.string() + kRestartSuffix;
+    return RestartFile{file, read_file(file)};
+  }
+  const Url url = with_suffix(feed.url, kRestartSuffix);
+  return RestartFile{url.shown(),
+                     download_start(Egress::of_environment({url}), url, RestartNotice::kLargestBytes, 0, stop)};
+} catch (const Error&) {
+  return std::nullopt;  // Usually there is none. A site that is down shows in the directory's own problem.
+}
 
 DirectoryWatch::DirectoryWatch(DirectoryFeed feed, Now now, const std::stop_token& stop)
     : feed_(std::move(feed)), seen_(stamp()), answered_at_(now.steady) {
@@ -139,7 +153,7 @@ bool DirectoryWatch::keep_up_cheaply(const Egress& egress, WallTime now, const s
   try {
     const std::string last = read_file(feed_.spare);
     const std::string patch =
-        download_start(egress, patch_url(feed_.url.with_secret()), last.size(), feed_.download_mbit, stop);
+        download_start(egress, with_suffix(feed_.url, kPatchSuffix), last.size(), feed_.download_mbit, stop);
     take(text_of(apply_patch(bytes_of(patch), bytes_of(last), 2 * last.size())), feed_.url.shown(), now);
   } catch (const Error&) {
     return false;  // The server has no patch, or this node has missed an edition.

@@ -24,6 +24,15 @@ struct DirectoryFeed {
   std::uint32_t download_mbit = 0;  // So that probes do not queue behind a download. 0: no limit.
 };
 
+// What lies beside a directory when its maintainer asks for a restart (restart_notice.h). Nothing has been checked.
+struct RestartFile {
+  std::string name;
+  std::string text;
+
+  bool operator==(const RestartFile&) const = default;
+};
+std::optional<RestartFile> restart_file_beside(const DirectoryFeed& feed, const std::stop_token& stop);
+
 class DirectoryWatch {
  public:
   static constexpr int kDownloadsAnEpoch = 12;

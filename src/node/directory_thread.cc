@@ -29,6 +29,17 @@ void DirectoryThread::follow(Shared& shared, const DirectoryFeed& feed, const st
     shared.has_tried = true;
     shared.late_at = std::max(SystemClock().now().steady + kHungAfter, feed.url.empty() ? SteadyTime{} : excused_until);
   };
+  SteadyTime look_at;
+  const auto look_for_restart = [&] {
+    std::unique_lock lock(shared.mutex);
+    const SteadyTime now = SystemClock().now().steady;
+    if (!shared.wants_restart_file || !feed.trust.signer || now < look_at) return;
+    if (!feed.url.empty()) look_at = now + feed.between_downloads;
+    lock.unlock();
+    std::optional<RestartFile> found = restart_file_beside(feed, stop);
+    lock.lock();
+    if (found) shared.restart_file = std::move(found);
+  };
   std::optional<DirectoryWatch> watch;
   while (!watch) {
     try {
@@ -41,7 +52,15 @@ void DirectoryThread::follow(Shared& shared, const DirectoryFeed& feed, const st
   for (;; watch->poll(SystemClock().now(), stop)) {
     publish({watch->directory(), watch->problem(), watch->edition()}, watch->excused_until());
     if (!rest(stop, kBetweenPolls)) return;
+    look_for_restart();
   }
+}
+
+std::optional<RestartFile> DirectoryThread::restart_file(bool is_wanted) {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->wants_restart_file = is_wanted;
+  if (!is_wanted) shared_->restart_file.reset();
+  return shared_->restart_file;
 }
 
 std::optional<DirectoryThread::Reading> DirectoryThread::first_reading() {

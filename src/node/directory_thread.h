@@ -26,6 +26,9 @@ class DirectoryThread {
   std::optional<Reading> first_reading();
   Reading latest() const;
 
+  // It looks for that file only while it is wanted, so a network that runs asks its maintainers for nothing more.
+  std::optional<RestartFile> restart_file(bool is_wanted);
+
  private:
   struct Shared {
     std::mutex mutex;
@@ -33,6 +36,8 @@ class DirectoryThread {
     bool has_tried = false;
     SteadyTime late_at;  // Unless another poll has ended by then.
     SteadyTime asked_at;
+    bool wants_restart_file = false;
+    std::optional<RestartFile> restart_file;
   };
 
   static void follow(Shared& shared, const DirectoryFeed& feed, const std::stop_token& stop);

@@ -53,6 +53,7 @@ Driver::Driver(const NodeConfig& config, Environment& environment)
     : environment_(environment),
       followed_directory_(directory_feeds(config, environment.network.get())),
       directory_{followed_directory_.latest().directory},
+      restart_trigger_(environment.network, directory_feeds(config, environment.network.get())),
       commits_(*environment.store),
       committer_(*environment.store, [this](std::exception_ptr cause) {
         inbox_.send([failure = std::move(cause)] {
@@ -129,6 +130,7 @@ void Driver::run(const std::stop_token& stop) {
     if (now >= poll_at) {
       poll_at = now + kPoll;
       check_directory();
+      check_restart();
       check_former_port();
     }
     if (now >= view_due_at_) publish_view();
@@ -228,6 +230,16 @@ void Driver::check_directory() {
   step(DirectoryChanged{directory_.directory});
 }
 
+void Driver::check_restart() {
+  const std::shared_ptr<const NodeView> seen = view();
+  restart_trigger_.see(*seen, environment_.clock->now());
+  const bool is_stalled = restart_trigger_.is_stalled(seen->epoch);
+  if (is_stalled != seen->restart.is_stalled) publish_view();
+  const auto record =
+      restart_trigger_.due(*seen, followed_directory_.restart_files(is_stalled && seen->enrolled_relays != 0));
+  if (record) restart_trigger_.on_answer(*record, step(Endorse{*record}).value());
+}
+
 void Driver::check_former_port() {
   std::vector<Endpoint> endpoints = former_port_.endpoints(*view(), environment_.clock->now());
   if (!std::exchange(listens_at_former_port_, !endpoints.empty())) {
@@ -240,6 +252,7 @@ void Driver::check_former_port() {
 
 Driver::Snapshot Driver::take_snapshot() const {
   auto view = std::make_shared<NodeView>(protocol_->view());
+  view->restart.is_stalled = restart_trigger_.is_stalled(view->epoch);
   view->probe_warning = probes_->warning();
   if (!directory_.most_are_sound) view->directory_problem = directory_.problem;
   if (const auto& edition = directory_.edition) view->directory_dates = {edition->published_at, edition->valid_until};
@@ -279,18 +292,32 @@ std::shared_ptr<const NodeView> Driver::view() const {
 }
 
 std::optional<Admission> Driver::submit(Bytes report) {
-  if (has_stopped_ || waiting_submissions_ >= kMostWaitingSubmissions) return std::nullopt;
-  ++waiting_submissions_;
-  const auto answer = std::make_shared<std::promise<std::optional<Admission>>>();
-  auto answered = answer->get_future();
-  inbox_.send([this, answer, report = std::move(report)] {
-    --waiting_submissions_;
+  return ask([this, report = std::move(report)] {
     std::optional<Admission> admission = step(Submitted{report});
     if (admission && admission->kind == Admission::Kind::kSealed &&
         commits_.is_unsynced({Table::kSeal, body_of<Report>(report).epoch})) {
       admission->kind = Admission::Kind::kPending;
     }
-    answer->set_value(std::move(admission));
+    return admission;
+  });
+}
+
+std::optional<Admission> Driver::endorse(RestartRecord record) {
+  return ask([this, record = std::move(record)] {
+    std::optional<Admission> admission = step(Endorse{record});
+    while (commit_.valid()) end_commit();
+    return admission;
+  });
+}
+
+std::optional<Admission> Driver::ask(std::function<std::optional<Admission>()> question) {
+  if (has_stopped_ || waiting_submissions_ >= kMostWaitingSubmissions) return std::nullopt;
+  ++waiting_submissions_;
+  const auto answer = std::make_shared<std::promise<std::optional<Admission>>>();
+  auto answered = answer->get_future();
+  inbox_.send([this, answer, question = std::move(question)] {
+    --waiting_submissions_;
+    answer->set_value(question());
   });
   for (Milliseconds waited{}; waited < kLongestSubmissionWait && !has_stopped_; waited += kBetweenLooksForStop) {
     if (answered.wait_for(kBetweenLooksForStop) == std::future_status::ready) return answered.get();

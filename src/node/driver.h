@@ -15,6 +15,7 @@
 #include "node/guest_lane.h"
 #include "node/node.h"
 #include "node/probe_service.h"
+#include "node/restart_trigger.h"
 #include "protocol/commit_queue.h"
 
 namespace driftway {
@@ -30,7 +31,8 @@ class Driver final : private LinkHandler {
 
   // These are for other threads.
   std::shared_ptr<const NodeView> view() const;
-  std::optional<Admission> submit(Bytes report);  // Empty if the node did not get to it in a few seconds.
+  std::optional<Admission> submit(Bytes report);           // Empty if the node did not get to it in a few seconds.
+  std::optional<Admission> endorse(RestartRecord record);  // Likewise. What it says is on the disk by then.
 
   // Adds to the view's counters. Call it before `run`; `source` must work until that returns.
   void add_counters(std::function<std::map<std::string, std::uint64_t>()> source);
@@ -47,6 +49,7 @@ class Driver final : private LinkHandler {
   void received(LinkId link, Bytes message) override;
   void closed(LinkId link) override;
 
+  std::optional<Admission> ask(std::function<std::optional<Admission>()> question);
   void post(Event event);
   void post_from(LinkId link, Task task);
   void work(Channel<Job>& queue, const std::stop_token& stop);
@@ -57,6 +60,7 @@ class Driver final : private LinkHandler {
   void end_commit();
   void log_probe_warning();
   void check_directory();
+  void check_restart();
   void check_former_port();
   Snapshot take_snapshot() const;
   void publish_view();
@@ -65,6 +69,7 @@ class Driver final : private LinkHandler {
   bool has_begun_ = false;
   FollowedDirectory followed_directory_;
   FollowedDirectory::Reading directory_;  // As the protocol and the log were last told.
+  RestartTrigger restart_trigger_;
   FormerPort former_port_;
   bool listens_at_former_port_ = false;
   CommitQueue commits_;

@@ -24,6 +24,14 @@ FollowedDirectory::FollowedDirectory(std::span<const DirectoryFeed> feeds) {
   }
 }
 
+std::vector<RestartFile> FollowedDirectory::restart_files(bool are_wanted) {
+  std::vector<RestartFile> files;
+  for (DirectoryThread& maintainer : maintainers_) {
+    if (std::optional<RestartFile> file = maintainer.restart_file(are_wanted)) files.push_back(std::move(*file));
+  }
+  return files;
+}
+
 FollowedDirectory::Reading FollowedDirectory::latest() {
   if (maintainers_.empty()) return {directory_};
   const std::size_t needed = majority_of(maintainers_.size());

@@ -21,6 +21,7 @@ class FollowedDirectory {
   explicit FollowedDirectory(std::span<const DirectoryFeed> feeds);
 
   Reading latest();
+  std::vector<RestartFile> restart_files(bool are_wanted);  // As DirectoryThread's.
 
  private:
   std::list<DirectoryThread> maintainers_;

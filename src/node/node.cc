@@ -90,7 +90,8 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            std::make_shared<AccountsShelf>(),
                            open_refresh_files(config),
                            config.data,
-                           memory_limit_bytes()};
+                           memory_limit_bytes(),
+                           [&driver](RestartRecord record) { return driver.endorse(std::move(record)); }};
   const auto ledger_keeper =
       config.public_http.empty() ? std::jthread() : std::jthread(keep_refresh_files, std::cref(sources));
   const std::jthread sweeper(sweep_memory, std::cref(sources));

@@ -23,6 +23,7 @@ struct RestartView {
   Epoch floor;                                        // The node pledges for no epoch before this.
   std::optional<RestartRecord> endorsed;              // While that can still become valid here.
   std::uint32_t endorsed_percent = 0;
+  bool is_stalled = false;            // From the driver: the open epoch is long overdue.
   std::optional<RestartRecord> last;  // That is valid.
 };
 

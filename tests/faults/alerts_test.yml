@@ -37,11 +37,20 @@ tests:
         values: "_ 1x400"
       - series: 'driftway_relay_status{relay="d",machine="fra-3",status="pending",reason="pending"}'
         values: "_ 1x400"
+      - {series: 'driftway_pledged_percent{job="driftway",instance="bad"}', values: "100 79x400"}
+      - {series: 'driftway_pledged_percent{job="driftway",instance="good"}', values: "80x400"}
       - {series: 'driftway_relay_verified{relay="c",machine="fra-3"}', values: "1x1500"}
       - {series: 'driftway_relay_offered{relay="c",machine="fra-3"}', values: "0x1500"}
       - {series: 'driftway_relay_verified{relay="a",machine="fra-3"}', values: "0x1500"}
       - {series: 'driftway_relay_offered{relay="a",machine="fra-3"}', values: "0x1500"}
     alert_rule_test:
+      - alertname: DriftwayFewPledges
+        eval_time: 5h
+        exp_alerts:
+          - exp_labels: {severity: warning, job: driftway}
+            exp_annotations:
+              summary: "Only 79% of the network's regular relays pledge"
+              description: "The log stops below 60%. Its maintainers should unlist the relays that are gone."
       - {alertname: DriftwayRelaysNotOffered, eval_time: 23h}
       - alertname: DriftwayRelaysNotOffered
         eval_time: 25h

@@ -16,7 +16,7 @@ DIALLERS = {
     "<curl/curl.h>": {"http/client/transfer", "http/client/url_text"},
     '"net/tcp_links.h"': {"net/reach", "net/tcp_links", "node/descriptors", "node/node"},
     '"net/reach.h"': {"net/reach", "cli/operators/doctor", "cli/operators/restored_relays"},
-    '"net/blocking_link.h"': {"net/blocking_link"},
+    '"net/blocking_link.h"': {"net/blocking_link", "cli/maintainers/stances"},
 }
 
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/common/local_node.h"
 #include "cli/common/telling.h"
 #include "http/client/url.h"
 #include "log/genesis.h"
@@ -53,5 +54,15 @@ struct DirectoryOptions {
   bool force = false;
 };
 void run_directory(const DirectoryOptions& options);
+
+struct RestartOptions {
+  std::filesystem::path record;  // Without one, it proposes one.
+  std::filesystem::path key;
+  std::filesystem::path out;
+  std::filesystem::path config = kDefaultConfig;
+  Url node;
+  bool force = false;
+};
+void run_restart(const RestartOptions& options);
 
 }  // namespace driftway

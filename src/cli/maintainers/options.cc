@@ -88,11 +88,32 @@ void add_directory(CLI::App& program) {
   });
 }
 
+void add_restart(CLI::App& program) {
+  const Command command(program, kMaintainers, "restart", "Replace a stalled committee: propose, sign or endorse that",
+                        run_restart);
+  RestartOptions& options = *command.options;
+  CLI::Option* record = command.option("record", options.record, "FILE", "A proposal, which your node then endorses");
+  CLI::Option* key =
+      command.option("--key", options.key, "FILE", "Sign it as a maintainer instead, with the directory key");
+  CLI::Option* out = command.option("--out", options.out, "FILE", "Where a new proposal goes, or the signed one");
+  CLI::Option* config = command.config(options.config);
+  CLI::Option* node =
+      command.option("--node", options.node, "URL", "Or your node's local_http or monitor_http")->excludes(config);
+  command.app->add_flag("--force", options.force,
+                        "Go on although the log may be moving, or the new seats look unsound");
+  command.app->parse_complete_callback([=] {
+    if (record->empty() && out->empty()) throw CLI::RequiredError("a proposal's FILE, or --out");
+    if (record->empty() || !key->empty() || (out->empty() && node->empty())) return;
+    throw CLI::ValidationError("to endorse a proposal, give neither --out nor --node. To sign it, give --key");
+  });
+}
+
 }  // namespace
 
 void add_maintainer_commands(CLI::App& program) {
   add_genesis(program);
   add_directory(program);
+  add_restart(program);
 }
 
 }  // namespace driftway

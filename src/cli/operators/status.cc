@@ -1,11 +1,30 @@
 #include "cli/common/local_node.h"
 #include "cli/operators/commands.h"
 #include "explain/relay_health.h"
+#include "explain/restart_words.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
 
 namespace driftway {
 namespace {
+
+std::vector<std::string> words_on_restarts(const Json& restart, const Json& open_epoch) {
+  std::vector<std::string> words;
+  if (const Json& last = restart.at("last"); !last.is_null()) {
+    words.push_back(fmt::format("the network was restarted, and went from epoch {} to {}. This node has followed",
+                                last.at("base").dump(), last.at("first_epoch").dump()));
+  }
+  if (const Json& endorsed = restart.at("endorsed"); !endorsed.is_null()) {
+    words.push_back(
+        fmt::format("this node has endorsed a restart at epoch {}. So far {}% of the relays have, and it takes {}%",
+                    endorsed.at("first_epoch").dump(), restart.at("endorsed_percent").dump(), kQuorumPercent));
+  } else if (restart.at("pledges_from") > open_epoch) {
+    words.push_back(fmt::format(
+        "this node endorsed a restart that has not come about, so it reports but does not pledge until epoch {}",
+        restart.at("pledges_from").dump()));
+  }
+  return words;
+}
 
 std::string summary_of(const LocalNode& node) {
   const auto number = [&](const char* field) { return node.status.at(field).get<std::int64_t>(); };
@@ -31,9 +50,20 @@ std::string summary_of(const LocalNode& node) {
                 : is_still_needed ? "0 in this epoch, but a relay that is leaving is still needed"
                                   : "none");
   if (const std::string waits = node.status.value("waits_because", ""); !waits.empty()) line("waiting", waits);
+  if (node.status.contains("restart")) {
+    const Json& restart = node.status.at("restart");
+    if (const auto pledged = restart.at("last_pledged_percent"); !pledged.is_null() && pledged < kAmplePledgesPercent) {
+      line("pledges", few_pledges_words(pledged.get<std::uint32_t>()));
+    }
+    for (const std::string& each : words_on_restarts(restart, node.status.at("epoch"))) line("restart", each);
+  }
   if (const std::string handicaps = node.probe_handicaps(); !handicaps.empty()) line("probes", handicaps);
   line("roster", fmt::format("{} relays, {} of them on this node; {} reports so far", number("roster_size"),
                              number("enrolled_relays"), number("reports_held")));
+  if (!node.status.value("expected_relays", Json()).is_null() && !node.status.at("network_relays").is_null()) {
+    line("adoption",
+         fmt::format("{} of the network's {} relays take part", number("expected_relays"), number("network_relays")));
+  }
   if (!node.status.value("directory_published_ms", Json()).is_null()) {
     line("directory",
          fmt::format("published at {}{}", utc_text(WallTime{Milliseconds{number("directory_published_ms")}}),

@@ -1,6 +1,7 @@
 #include "http/client/post.h"
 
 #include "base/error.h"
+#include "http/client/client.h"
 #include "http/client/transfer.h"
 #include "http/message.h"
 
@@ -22,6 +23,14 @@ void post_json(const Egress& egress, const Url& url, const std::string& body, co
   const CURLcode result = transfer.perform();
   if (result != CURLE_OK) throw Error("{}", transfer.failure(result));
   if (const long status = transfer.status(result); status / 100 != 2) throw Error("it answered {}", status);
+}
+
+void post_to_node(const Egress& egress, const Url& node, std::string_view path, const std::string& body) {
+  HttpTransfer transfer(egress, kDefaultSourcePatience);
+  CURL* curl = transfer.prepare(node, path, HttpTransfer::Clock::now() + kDefaultSourcePatience);
+  curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 0L);
+  curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
+  if (transfer.status(transfer.perform()) / 100 != 2) throw Error("{}", transfer.cause());
 }
 
 }  // namespace driftway

@@ -1,0 +1,20 @@
+// What the log and `status` both say of pledges and stalls.
+#pragma once
+
+#include "roster/electorate.h"
+
+namespace driftway {
+
+inline constexpr std::uint32_t kAmplePledgesPercent = 80;
+
+inline constexpr const char* kWhatEndsAStall =
+    "If too many relays are gone for good, the maintainers can end that with `driftway-audit restart`";
+
+inline std::string few_pledges_words(std::uint32_t percent) {
+  return fmt::format(
+      "only {}% of the network's regular relays pledged in the last epoch, and the log stops below {}%. Its "
+      "maintainers should unlist those that are gone",
+      percent, kQuorumPercent);
+}
+
+}  // namespace driftway
