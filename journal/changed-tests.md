@@ -261,5 +261,6 @@ Nobody else has checked these yet.
 | Those of `relaunch` and `inherit` | Their code is gone. `faults.released` opens stores that 0.4.0 relaunched twice. The page's test launches a second network with `genesis`. |
 | `faults.directory.a_node_restarts_beside_…` | It read `directory_size` as the number of rows, which version 5 no longer states. The good copy now has a `network_size`, and that must stay. |
 | `faults.directory_feed.a_verdict_counts_…`, `faults.recipes.a_node_that_was_down_…` | They start on version 4. The first has a node of 0.4.0, and the second needs joiners with seats. |
+| `faults.tickets.incoming_seats_may_all_lose_their_disks_…` | It starts on version 4. It empties six disks of ten, which under version 5 stops the log for good: a weaker promise, and the price of the restart. `faults.restart` empties three of eight. |
 | `faults.offers` | Version 5 places a relay 120 km from its witnesses as closely as they are. It is now 290 km away. |
 | `faults.health.a_checkpoint_that_lies_beyond_the_log` | Weaker: for a stopped node `doctor` only warns, since a restart puts the epochs' numbers ahead of the calendar. It still fails once the node runs. |

@@ -46,7 +46,8 @@ void RestartNotice::sign(const SecretKey& key) {
 RestartNotice RestartNotice::parse(std::string_view text, std::string_view name, const NetworkId& network,
                                    std::uint32_t term_epochs) try {
   NoticeWords words(as_text(text, name));
-  require(words.after(kNoticeMark) == "1", "it is of a version that this program does not know");
+  require(words.next() == kNoticeMark, "it does not begin with the word driftway-restart");
+  require(words.next() == "1", "it is of a version that this program does not know");
   if (const auto its = from_hex<NetworkId>(words.after("network")); its != network) {
     throw Invalid("it is for network {}, and this is {}", to_hex(its), to_hex(network));
   }

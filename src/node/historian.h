@@ -9,7 +9,7 @@
 
 namespace driftway {
 
-// A relaunch counts its epochs from 0 again, so each network has a file of its own.
+// A new launch counts its epochs from 0 again, so each network has a file of its own.
 std::filesystem::path history_file(const std::filesystem::path& data_folder, const NetworkId& network);
 
 class Historian {

@@ -108,10 +108,10 @@ void Watcher::infer_changes_before(const Verdict& verdict, WallTime now) {
 }
 
 void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now, bool is_past) {
-  const bool is_relaunched = memory_.network != to_hex(verdict.network);  // Its epochs count from 0 again.
-  if (!verdict.complete || (!is_relaunched && verdict.epoch.value < memory_.epoch)) return;
+  const bool is_new_network = memory_.network != to_hex(verdict.network);  // Its epochs count from 0 again.
+  if (!verdict.complete || (!is_new_network && verdict.epoch.value < memory_.epoch)) return;
   std::set<std::string> due_machines;
-  const bool is_news = is_relaunched || verdict.epoch.value > memory_.epoch;
+  const bool is_news = is_new_network || verdict.epoch.value > memory_.epoch;
   if (is_news) {
     for (const Change& change : memory_.waiting) due_machines.insert(change.machine);
   }

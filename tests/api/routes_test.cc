@@ -118,7 +118,7 @@ TEST_F(RoutesTest, RenderingsAreSharedAndCacheable) {
   HttpResponse numbered = get("/v1/epochs/0/verdict");
   HttpResponse latest = get("/v1/epochs/latest/verdict?");
   EXPECT_EQ(numbered.body.get(), latest.body.get());
-  EXPECT_EQ(numbered.headers.get("Cache-Control"), "public, max-age=30");  // A relaunch counts from 0 again.
+  EXPECT_EQ(numbered.headers.get("Cache-Control"), "public, max-age=30");  // A new launch counts from 0 again.
   EXPECT_EQ(latest.headers.get("Cache-Control"), "public, max-age=30");
   EXPECT_EQ(latest.headers.get("Content-Location"), "/v1/epochs/0/verdict");
 

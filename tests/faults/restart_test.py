@@ -226,7 +226,8 @@ class RestartTest(RestartableNetwork):
             summary = node.get(f"/v1/epochs/{stalled}")
             promise((summary["verdict"], summary["skipped_by"]) == (orphan["verdict"], first), str(summary))
         log = ["--genesis", self.genesis, "--node", others[0].url, "--epoch", stalled, "--format", "summary"]
-        promise(orphan["verdict"] in run(PROGRAM, "recompute", *log), "the orphan does not recompute")
+        recomputed = attempt(PROGRAM, "recompute", *log)
+        promise(orphan["verdict"] in recomputed.stdout and "orphan" in recomputed.stderr, recomputed.stderr)
         promise(self.fetch(*client, "--from", others[0].url)[0] > first, "a client that held the orphan is stuck")
         self.check_one_log(nodes)
 
@@ -298,6 +299,27 @@ class RestartTest(RestartableNetwork):
             )
         rebuilt.start("--recover")
         promise(until(lambda: restart_of(killed)["last_pledged_percent"] == 80), "the new disks never pledge")
+        self.check_one_log(survivors)
+
+    def test_a_new_committee_that_dies_at_once_is_replaced_in_turn(self):
+        """The first record has 8 seats among 9 relays, so the large machine holds too many of them."""
+        dead, away, large, *others = self.found([2, 4, 4, 3, 2], epoch_seconds=3)
+        for node in (dead, away):
+            node.stop(signal.SIGKILL)
+        self.await_stall([large, *others])
+        proposal = self.folder / "restart.txt"
+        self.restart("--out", proposal)
+        large.stop(signal.SIGKILL)
+        away.start()
+        survivors = [away, *others]
+        self.await_stall(survivors)
+        promise("would stall at once" in self.own.tool("restart", proposal, *self.published_by(0)).stderr, "it signs")
+        self.restart(proposal, *self.published_by(0), "--force")
+        need(lambda: all(node.epoch() == 24 for node in (*survivors, self.own)), "the first restart")
+        self.await_stall(survivors)
+        self.restart(*self.published_by(0))
+        promise(until(lambda: all(node.latest() > 48 for node in survivors)), "the second has no verdict")
+        promise(self.fetch("--state", self.folder / "client.state")[0] > 48, "a client cannot follow both")
         self.check_one_log(survivors)
 
     def test_it_ends_the_pause_after_many_lost_tickets(self):

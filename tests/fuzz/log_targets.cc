@@ -159,6 +159,11 @@ void run_genesis(ByteView input) {
                      Measurements(draw.schedule.partners.size(), RoundTrip::of(Microseconds{900})), {1});
 }
 
+std::vector<Bytes> export_seeds() {
+  const auto exported = [](Epoch epoch) { return encode(export_epoch(History::get().network, log(), epoch)); };
+  return {exported(kSample), exported(Gaps::of(log()).newest_start())};
+}
+
 void run_export(ByteView input) {
   const auto exported = canonical<EpochExport>(input);
   const Outcome outcome = recompute(History::get().network, exported);
@@ -279,8 +284,7 @@ void add_log_targets(Targets& targets) {
   targets.push_back({"block", block_seeds, run_block, Mutator::mutated<BodyOfEpoch>});
   targets.push_back({"table", table_seeds, run_table, mutate_table});
   targets.push_back({"genesis", genesis_seeds, run_genesis, Mutator::mutated<Genesis>});
-  targets.push_back({"export", one([] { return encode(export_epoch(History::get().network, log(), kSample)); }),
-                     run_export, Mutator::mutated<EpochExport>});
+  targets.push_back({"export", export_seeds, run_export, Mutator::mutated<EpochExport>});
   targets.push_back({"receipt", one(receipt_seed), run_receipt, Mutator::mutated<Receipt>});
   targets.push_back({"verdict", one([] { return stored(Table::kVerdict); }), run_verdict, Mutator::mutated<Verdict>});
   targets.push_back({"restart", one([] { return stored(Table::kRestart, Gaps::of(log()).newest_start()); }),

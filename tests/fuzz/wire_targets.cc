@@ -185,13 +185,17 @@ std::vector<Bytes> http_seeds() {
       {"from", "1"},         {"to", "3"},     {"relay", id},  {"hash", to_hex(part_hash(report.bytes))},
       {"country", "DE"},     {"lat", "50.1"}, {"lon", "8.7"}, {"status", "verified"},
       {"basis", "own-town"}, {"ping", ""}};
+  const std::string restarted_at = std::to_string(Gaps::of(History::get().log).newest_start().value);
   std::vector<Bytes> seeds;
   for (const Route& route : all_routes()) {
-    if (route.path.contains("{first}") || route.path == "/v1/endorsements") continue;  // This log has no restart.
+    if (route.path == "/v1/endorsements") continue;  // Its body has a target of its own.
     for (const char* epoch : {std::string_view(route.path).contains("{step}") ? "held" : "3", "latest"}) {
       std::string path = route.path;
-      for (const auto& [name, value] :
-           {std::pair("{epoch}", epoch), {"{relay}", "0"}, {"{file}", "icon.svg"}, {"{step}", "1"}}) {
+      for (const auto& [name, value] : {std::pair("{epoch}", epoch),
+                                        {"{first}", restarted_at.c_str()},
+                                        {"{relay}", "0"},
+                                        {"{file}", "icon.svg"},
+                                        {"{step}", "1"}}) {
         boost::replace_all(path, name, value);
       }
       path += '?';

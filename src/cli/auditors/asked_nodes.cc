@@ -94,7 +94,7 @@ std::string AskedNodes::file_of_epoch(HttpClient& node, std::string_view epoch, 
   return body;
 }
 
-// After a relaunch, the same mirrors count another log's epochs from 0.
+// After a new launch, the same mirrors count another log's epochs from 0.
 void AskedNodes::check_network_of(const Json& answer) const {
   if (checkpoint.empty() || !answer.contains("network")) return;
   require(answer["network"] == to_hex(client::read_client_file(checkpoint).checkpoint().network),

@@ -35,8 +35,13 @@ Source open_node(const Egress& egress, const LogOptions& options, const std::sha
 }
 
 Source open_source(const LogOptions& options, const std::shared_ptr<const Network>& network) {
-  return options.node.empty() ? open_folder(options, network->id, kFormatVersion)
-                              : open_node(options.egress(), options, network);
+  Source source = options.node.empty() ? open_folder(options, network->id, kFormatVersion)
+                                       : open_node(options.egress(), options, network);
+  if (const Gaps gaps = Gaps::of(*source.archive); const Gap* gap = gaps.that_skips(source.epoch)) {
+    tell("the restart at epoch {} left epoch {} out of the log. If it was sealed, it is an orphan",
+         gap->proven_under.value, source.epoch.value);
+  }
+  return source;
 }
 
 void show_progress(const Outcome& outcome) { show_epoch(outcome.statement.epoch); }
