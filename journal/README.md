@@ -85,6 +85,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [history](history.md): What a node remembers of past verdicts, and its alarms.
 - [telling-operators](telling-operators.md): One message for a machine, neither lost nor repeated.
 - [preview](preview.md): Ask the rule itself whether a place would be verified.
+- [explanations](explanations.md): Explanations, studies and alarms under version 5, and "far" or "cannot tell".
 - [csv](csv.md): One CSV reader for the whole product.
 - [wrong-units](wrong-units.md): Refuse a study whose times are in the wrong unit.
 - [packages](packages.md): The client in WebAssembly and Rust, and the page's check of the seal.

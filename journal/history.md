@@ -75,3 +75,13 @@ Six calm weeks of 2,000 relays once raised no alarm, and now raise 11 `shifted`.
 - Why 13 of the 60 late attacks raised no alarm of their own.
 - The time to examine an epoch, to list its groups or to write its round trips, above 600 relays. An archive's first examination draws each epoch's schedule again, and will take hours for a year.
 - An operator who sets off an alarm in every epoch makes each node store its ids again. That is bounded only by the 15%.
+
+## Rates under version 4
+
+`driftway-lab alarms` plays [the lab's cases](../docs/lab.md#cases) without packets, and lists their alarms. These seeds were not used to choose the thresholds, but `doubted` was narrowed after a run of the last two rows. For the first row, add `--hosts` and `--rtts` with the RIPE Atlas anchors' files.
+
+| Case | Options | Alarms |
+|---|---|---|
+| No attacker, 9,000 relays | `--first-seed 910000` with `--set world=rough`, `wild` and `varied`, and `--first-seed 910010 --seeds 3 --epochs 56` with the first two | 2 in 5 weeks, not counting `doubted` or `turnover`. Both were real joins, of 72 and 120 honest relays in one country. |
+| No attacker, 2,000 relays | `--relays 2000 --first-seed 910001 --seeds 6 --epochs 56 --set routes=drawn`, in the same three worlds | 17 in 6 weeks. Three were `turnover`, for one country that hovered at the bar. The `rough` world has none. |
+| An attack after four calm epochs | `--relays 2000 --first-seed 920000 --seeds 20 --epochs 8 --set calm=4`, with `--family late`, `late-movers` and `late-escorted` | 19, 20 and 17 of the 20 cases raised one that lists mostly colluders. 93% of all listed relays colluded. |

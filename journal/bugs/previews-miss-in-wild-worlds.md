@@ -1,6 +1,6 @@
 # A preview is wrong for over one join in ten in some wild worlds
 
-Status: open
+Status: fixed
 
 - **Found by** `Joins.HaveThePreviewedStatusInWildWorlds`: 212 of 240 joins had the previewed status, and 174 the basis. Always saying `verified` gets 204. Other seeds give 91 to 92%.
 - **Cause.** A model sorted the misses. The joiner's provider has a distant carrier, or its town has few witnesses, or a dispute there begins or ends within the hour.
@@ -13,3 +13,7 @@ Status: open
 The test then reached nine in ten. Nothing in `preview` changed, and the margin is thin, so other worlds may still miss.
 Joiners at any place still do: `Joins.AnywhereHaveThePreviewedStatusInWildWorlds` is the expected failure.
 - **Since [the mend for evenings](an-evening-refuses-the-homes.md),** `Joins.HaveThePreviewedStatusInWildWorlds` misses too, with 215 of 240.
+
+## Under version 5
+
+Both tests reach nine in ten, and are ordinary tests again. Nothing in `preview` changed: the rule leaves less to the hour's luck. [Other seeds](../../docs/preview.md#how-often-it-is-right) give 94% for usual joiners in wild worlds, and about nine in ten for joiners anywhere.

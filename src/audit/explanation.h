@@ -62,7 +62,7 @@ struct Explanation {
     std::optional<std::uint8_t> far_percent;  // The fitted part's chance that it is over 1,000 km from its claim.
     Microseconds line{};                      // The least by which any of its pairs is slower than the fastest curve.
 
-    bool estranged = false;
+    bool estranged = false;  // It is a witness, and was not cleared.
     bool town_is_split = false;
     std::uint32_t town_witnesses = 0;
     std::vector<RelayIndex> town_dissenters;

@@ -19,7 +19,7 @@ bool was_quick(const Testimony& each) { return could_prove(each) && each.support
 bool was_slow(const Testimony& each) { return could_prove(each) && !each.supports; }
 bool proves(const Testimony& each) { return was_quick(each) && each.ballot.mute == Mute::kNone; }
 bool is_distrusted(const Testimony& each) { return was_quick(each) && each.ballot.mute == Mute::kDistrusted; }
-bool is_in_doubt(const Testimony& each) { return each.heard.asked() && each.ballot.mute == Mute::kInDoubt; }
+bool is_in_doubt(const Testimony& each) { return each.supports && each.ballot.mute == Mute::kInDoubt; }
 bool is_too_fast(const Testimony& each) { return each.ballot.beats_light; }
 
 // By how much its answer was too slow. A quick one's is negative.
@@ -117,7 +117,7 @@ class ProvingTeller : Teller {
     if (proving_.step != Step::kProved) {
       quote("Quick answers to witnesses whom the fitted part does not believe", is_distrusted);
       quote("Answers that were too slow", was_slow);
-      quote("Answers to witnesses in doubt", is_in_doubt);
+      quote("Quick answers to witnesses in doubt, which prove nothing", is_in_doubt);
       tell_of_slowing();
     }
     tell_of_town();
@@ -146,6 +146,9 @@ class ProvingTeller : Teller {
 
   void advise_on_speed() {
     advise_on_claim();
+    if (count(is_in_doubt) > 0)
+      advise(
+          "If they are right, it may be enough to keep it running: witnesses who find it quick are in doubt for now.");
     advise_on_delay();
   }
 
@@ -162,17 +165,18 @@ class ProvingTeller : Teller {
           "drops their UDP.");
     }
     const std::string gap = fmt::format("Its slow answers are typically {:.1f} ms too slow.", in_ms(*shortfall));
-    if (proving_.line >= kNotableDelay && proving_.line >= *shortfall) {
+    if (proving_.line >= kNotableDelay) {
       advise(
-          "{} All of its pairs are {:.1f} ms or more over the fastest routes, so the delay is likely at its own end: "
-          "a tunnel or VPN, a traffic scrubber, or a full or slow line.",
-          gap, in_ms(proving_.line));
-    } else {
-      advise(
-          "{} Its best pair is only {:.1f} ms over the fastest routes, so its own line is not the whole cause. If it "
-          "is at its claim, its provider may hand traffic over in a far city: try traceroute to those witnesses.",
+          "{} Even its best pair is {:.1f} ms over the fastest routes, so that much is likely at its own end: a tunnel "
+          "or VPN, a traffic scrubber, or a full or slow line.",
           gap, in_ms(proving_.line));
     }
+    if (proving_.line >= std::max<Microseconds>(kNotableDelay, *shortfall)) return;
+    advise(
+        "{} If it is at its claim, its provider may hand traffic over in a far city: try traceroute to those "
+        "witnesses.",
+        proving_.line >= kNotableDelay ? "The rest is on the way."
+                                       : gap + " Some other pair is quick, so its own line is not the cause.");
   }
 
   void advise_on_fitted_part() {
@@ -218,13 +222,13 @@ class ProvingTeller : Teller {
       say("Most witnesses of its town do not find it quick, or lack its address family. So it can vouch for nobody "
           "until others prove it.");
     }
+    if (proving_.town_is_split) {
+      say("Its town is split: so many of its witnesses dissent or are missing that only other towns can prove a claim "
+          "there.");
+    }
     if (account_.dissenters.empty() || (!proving_.town_is_split && finding_.status == Status::kVerified)) return;
-    say("Of the {} witnesses of its town, {} dissent: they have good lines, and yet are slow with the rest. They are "
-        "{}.{}",
-        proving_.town_witnesses, account_.dissenters.size(), some_ids(account_.dissenters),
-        proving_.town_is_split
-            ? " So the town is split: one side may be far away, and only witnesses from outside can say which."
-            : "");
+    say("Witnesses of its town who dissent, being slow with the rest though their lines are good: {} of {}, namely {}.",
+        account_.dissenters.size(), proving_.town_witnesses, some_ids(account_.dissenters));
   }
 
   void count_partners() {

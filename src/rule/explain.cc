@@ -65,7 +65,7 @@ class Transcript {
                     .proof_left = static_cast<std::uint8_t>(std::max(hearing_.reputes[relay].proof_left - 1, 0)),
                     .far_percent = percent_of(hearing_.opinions[relay][1]),
                     .line = std::max(footing.line, 0) * RoundTrip::kUnit,
-                    .estranged = footing.estranged,
+                    .estranged = hearing_.records[relay].estranged,
                     .town_is_split = footing.in_split_town,
                     .town_witnesses = town.witnesses,
                     .town_dissenters = town.dissenters,
@@ -114,7 +114,8 @@ class Transcript {
                                                                        : Mute::kDistrusted;
     return {.believed = hearing_.proof.is_believed(partner) && mute != Mute::kInDoubt && mute != Mute::kDistrusted,
             .weight = mute == Mute::kNone ? 1U : 0U,
-            .supports = needed && timing.theirs.unmarked().units <= needed->units,
+            .supports =
+                needed ? timing.theirs.unmarked().units <= needed->units : evidence_.is_quick(timing.km, timing.theirs),
             .stranger = std::ranges::count(draw_.strangers[relay], partner) != 0,
             .beats_light = timing.beats_light(),
             .before = least_before(relay, partner),

@@ -24,11 +24,16 @@ class Cities {
  public:
   using Delay = std::function<int(std::uint32_t from, std::uint32_t to)>;  // In ms.
 
-  explicit Cities(RuleVersion rules, std::uint32_t extra = 0, const Claim& claim = kFrankfurt, bool are_founders = true)
+  explicit Cities(RuleVersion rules, std::uint32_t extra = 0, const Claim& claim = kFrankfurt, bool are_founders = true,
+                  bool has_ipv6 = false)
       : chain_([&] {
           Genesis genesis = testing::small_genesis(kExtra + extra, 4, rules);
           for (std::uint32_t relay = 0; relay < kExtra + extra; ++relay) {
             genesis.founders[relay].entry.description.claim = relay < kExtra ? kCities.at(relay / kEach) : claim;
+            if (has_ipv6) {
+              genesis.founders[relay].entry.description.addresses =
+                  parse_addresses(fmt::format("10.0.{}.{} 2001:db8::{}", relay / 250, relay % 250 + 1, relay + 1));
+            }
             if (relay >= kExtra && !are_founders) genesis.founders[relay].standing = {};
           }
           return genesis;
@@ -46,9 +51,10 @@ class Cities {
         const LatencyModel::Knot usual = model_.at(distance(sites[relay], sites[partner.value]));
         trips.push_back(
             RoundTrip::of((usual.fastest + usual.typical) / 2 + Milliseconds{delay ? delay(relay, partner.value) : 0}));
+        if (partner.value == deaf_on_ipv6) trips.back() = RoundTrip::over_ipv4_only(trips.back().time());
       }
       reports.push_back(chain_.sign(testing::key_of(relay), Purpose::kReport, relay,
-                                    Report{chain_.context->epoch(), {relay}, {1}, trips}));
+                                    Report{chain_.context->epoch(), {relay}, {2}, trips}));
     }
     Body body = chain_.body([&](std::uint32_t /*seat*/, List& list) { list.reports = slots_of(reports); });
     body[Section::kReports] = reports;
@@ -63,6 +69,7 @@ class Cities {
     return fmt::format("{} {}", fmt::join(words.summary, " "), fmt::join(words.advice, " "));
   }
 
+  std::optional<std::uint32_t> deaf_on_ipv6;
   std::vector<Position> sites;  // Where each relay really is.
 
  private:
@@ -125,6 +132,17 @@ TEST(MemoryWords, NoCableIsBlamedForMoversWhoBeatLight) {
     cities.close();
     EXPECT_THAT(cities.words_on(kExtra), HasSubstr("witnesses faster than light"));
     EXPECT_THAT(cities.words_on(kExtra), Not(HasSubstr("cut cable")));
+  }
+}
+
+TEST(MemoryWords, ARelayWhoseIpv6IsSilentIsToldWhichAddressToOpen) {
+  for (const RuleVersion rules : {kFourth, kNewestRules}) {
+    Cities cities(rules, 0, kFrankfurt, true, true);
+    cities.deaf_on_ipv6 = kInMadrid;
+    cities.close();
+    EXPECT_THAT(cities.words_on(kInMadrid),
+                ContainsRegex("^Verified.*2001:db8::41 is not offered.*open at 2001:db8::41"));
+    EXPECT_THAT(cities.words_on(kInMadrid + 1), Not(HasSubstr("2001:db8")));
   }
 }
 

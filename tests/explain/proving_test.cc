@@ -186,13 +186,25 @@ TEST_F(ProvingTest, ASplitTownNamesItsDissentersToBothSides) {
   };
   const Explained seen = next();
   for (const std::uint32_t relay : {0U, liars.front()}) {
-    EXPECT_THAT(seen.summary(relay), ContainsRegex("Of the 75 witnesses of its town, [0-9]+ dissent.*town is split"));
+    EXPECT_THAT(seen.summary(relay), ContainsRegex("town is split.*who dissent.*: [0-9]+ of 75, namely \"r"));
+    EXPECT_THAT(seen.summary(relay), HasSubstr("Quick answers to witnesses in doubt"));
     EXPECT_EQ(seen.step(relay), Step::kWitnessesInDoubt);
     EXPECT_EQ(seen.json(relay)["witnesses"].front()["vote"], "not believed");
   }
   const std::vector<WholeGroup>& groups = seen.explainer.groups.value();
   EXPECT_EQ(std::tuple(groups.at(0).size, groups.at(0).refused), std::tuple(300U, false));
   EXPECT_TRUE(groups.size() == 1 || groups.at(1).refused);
+}
+
+TEST_F(ProvingTest, AWitnessThatAnotherTownClearsIsNotSaidToBeSilenced) {
+  toy.add_honest(30, kAshburn);
+  toy.tamper = [](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    return std::min(from, to) == 0 && std::max(from, to) < 30 ? RoundTrip::of(Milliseconds{40}) : time;
+  };
+  const Explained seen = next();
+  ASSERT_TRUE(toy.is_verified(0));
+  EXPECT_THAT(seen.json(0)["proving"]["town_dissenters"].dump(), HasSubstr("r0"));
+  EXPECT_THAT(seen.summary(0), Not(HasSubstr("vouch for nobody")));
 }
 
 TEST_F(ProvingTest, FriendsWhoAreOutvotedAreSaidToBe) {

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/known_bug.h"
-
 namespace driftway::arena {
 namespace joins_test {
 namespace {
@@ -30,16 +28,14 @@ TEST(Joins, HaveThePreviewedStatusInKindWorlds) { expect_nine_in_ten(joins_in("k
 TEST(Joins, HaveThePreviewedStatusInWildWorlds) {
   const JoinCounts counts = joins_in("wild", Joiners::kUsual, 6);
   EXPECT_GT(counts.decided_by_provider, 0);
-  EXPECT_GE(counts.same_status, 215);
   EXPECT_GE(counts.same_basis, 174);
   EXPECT_GE(4 * counts.same_offer, 3 * counts.joins);
-  KNOWN_BUG("previews-miss-in-wild-worlds", 10 * counts.same_status >= 9 * counts.joins);
+  EXPECT_GE(10 * counts.same_status, 9 * counts.joins);
 }
 
 TEST(Joins, AnywhereHaveThePreviewedStatusInWildWorlds) {
   const JoinCounts counts = joins_in("wild", Joiners::kAnywhere, 3);
-  EXPECT_GE(counts.same_status, 106);
-  KNOWN_BUG("previews-miss-in-wild-worlds", 10 * counts.same_status >= 9 * counts.joins);
+  EXPECT_GE(10 * counts.same_status, 9 * counts.joins);
 }
 
 TEST(Joins, HaveThePreviewedStatusInWildWorldsAfterAPing) {
