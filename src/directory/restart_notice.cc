@@ -68,6 +68,8 @@ RestartNotice RestartNotice::parse(std::string_view text, std::string_view name,
   throw Error("{} is no record of a restart: {}", name, cause.what());
 }
 
+bool RestartNotice::looks_like_one(std::string_view text) { return NoticeWords(text).next() == kNoticeMark; }
+
 std::string RestartNotice::text() const {
   std::string text = fmt::format("{} 1\nnetwork {}\nrecord {}\nhash {}\n", kNoticeMark, to_hex(network_),
                                  to_hex(encode(record_)), to_hex(record_.hash()));

@@ -20,6 +20,7 @@ class RestartNotice {
   // Throws Error, naming the file, unless it is a well-formed record of that network, and every signature is genuine.
   static RestartNotice parse(std::string_view text, std::string_view name, const NetworkId& network,
                              std::uint32_t term_epochs);
+  static bool looks_like_one(std::string_view text);  // Of any network.
   std::string text() const;
 
   const RestartRecord& record() const { return record_; }

@@ -16,6 +16,13 @@ from network import PROGRAM, ROOT, NetworkTest, attempt, need, run, until
 SITE = "10.0.0.1:8080"
 
 
+class Site(http.server.ThreadingHTTPServer):
+    request_queue_size = 256
+
+    def handle_error(self, *_):
+        """A node hangs up once it has read an edition's first line."""
+
+
 class QuietFiles(http.server.SimpleHTTPRequestHandler):
     def log_message(self, *_):
         pass
@@ -38,10 +45,7 @@ class RestartableNetwork(NetworkTest):
         signers = [run(PROGRAM, "keygen", key).strip() for key in self.keys]
         self.publish_editions()
         files = functools.partial(QuietFiles, directory=self.site)
-        server = type("Site", (http.server.ThreadingHTTPServer,), {"request_queue_size": 256})(
-            ("10.0.0.1", 8080), files
-        )
-        threading.Thread(target=server.serve_forever, daemon=True).start()
+        threading.Thread(target=Site(("10.0.0.1", 8080), files).serve_forever, daemon=True).start()
         for node in nodes:
             node.set("directory", [f"http://{SITE}/{key.stem}.csv" for key in self.keys])
             node.set("directory_key", signers)
@@ -162,6 +166,8 @@ class RestartTest(RestartableNetwork):
         for node in (one, other):
             node.stop(signal.SIGKILL)
         self.await_stall(survivors)
+        edition = self.site / f"{self.keys[0].stem}.csv"
+        promise("not replaced" in self.own.tool("restart", "--out", edition).stderr, "a slip costs the directory")
         self.restart(*self.published_by(0))
         proposal = self.published_by(0)[-1]
         self.published_by(2)[-1].write_text(proposal.read_text().replace("signed", "forged"))

@@ -29,7 +29,8 @@ void require_stall(const LocalNode& node, const RestartOptions& options) {
     throw Error("the network is on version {} of the rules, and only version {} can be restarted. See docs/restart.md",
                 node.status.at("rules").dump(), kFirstRulesWithAttendance.value);
   }
-  if (!node.status.contains("restart")) throw Error("the node is of an older release than this program: restart it");
+  if (!node.status.contains("restart"))
+    throw Error("the node is of an older release than this program: stop and start it");
   Doubts doubts;
   if (node.status.at("restart").at("stalled") != true) {
     doubts.add(
@@ -121,6 +122,12 @@ void run_restart(const RestartOptions& options) {
   node.require_network(network->id);
   const std::uint32_t term_epochs = network->genesis.term_epochs;
 
+  const std::filesystem::path out = options.out.empty() ? options.record : options.out;
+  // The directory and the key lie close by, under much the same name.
+  if (!options.out.empty() && std::filesystem::is_regular_file(out) && std::filesystem::file_size(out) != 0 &&
+      !RestartNotice::looks_like_one(read_file(out))) {
+    throw Error("{} is not a restart's proposal, so it is not replaced", out.string());
+  }
   std::optional<RestartNotice> notice;
   if (!options.record.empty()) {
     notice = RestartNotice::parse(read_file(options.record), options.record.string(), network->id, term_epochs);
@@ -145,7 +152,6 @@ void run_restart(const RestartOptions& options) {
   check_against(own, notice->record().attempts.back(), stall, options, term_epochs);
   if (key) notice->sign(*key);
 
-  const std::filesystem::path out = options.out.empty() ? options.record : options.out;
   write_file_atomically(out, notice->text());
   write_summary_of(
       out, fmt::format(
