@@ -151,7 +151,7 @@ class Transcript {
     if (hearing_.records[relay].proof_left > 0)
       return hearing_.is_believed(relay) ? Step::kProversRefused : Step::kRefused;
     Step step = Step::kNoWitness;
-    for (std::size_t column = 0; const Explanation::Ballot& ballot : ballots) {
+    for (int column = 0; const Explanation::Ballot& ballot : ballots) {
       if (!evidence_.timings_of(relay)[column++].theirs.asked()) continue;
       if (ballot.mute == Mute::kInDoubt) step = std::max(step, Step::kWitnessesInDoubt);
       if (ballot.needed) step = std::max(step, ballot.supports ? Step::kOutvoted : Step::kTooSlow);
