@@ -44,8 +44,8 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [wrong-clocks](wrong-clocks.md): Keep the close that the log names, unless wrong clocks have put it far away.
 - [latest](latest.md): A verdict is the latest only on the word of half of the seats.
 - [roster-changes](roster-changes.md): Nodes sign a roster change again in each epoch, until a block has it.
-- [attendance](attendance.md): Count the relays that take part, and never fewer because of silence. Tested, and not yet in a version.
-- [version-5](version-5.md): What its bytes must hold, and the hazards of the switch.
+- [attendance](attendance.md): Count the relays that take part, and never fewer because of silence.
+- [version-5](version-5.md): What it seals, how it names weights, and two failed attempts at the stalls of the switch.
 - [view-timer](view-timer.md): A view lasts five rounds, by times that no leader sets.
 - [listings](listings.md): A relay can be seated if it was listed at 11 of the last 12 closes.
 - [counting-operators](counting-operators.md): Weigh peers by the beacon's draw, since links are free.

@@ -1,6 +1,6 @@
 # Being listed is not being alive
 
-The functions are in `src/roster/attendance.h`, and are tested. No version calls them yet: they are for [version 5](version-5.md).
+The functions are in `src/roster/attendance.h`, and [version 5](version-5.md) runs them.
 
 ## The problem
 

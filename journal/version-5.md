@@ -1,44 +1,108 @@
-# What version 5's bytes must hold
+# Putting version 5 on nodes
 
-None of this is built. A released version never changes, so all of it must be in before any node signals 5.
+A model made these choices. [rule-5.md](rule-5.md) has the rule, [attendance.md](attendance.md) who counts, and [restart.md](restart.md) the restart. [docs/formats.md](../docs/formats.md) has the bytes.
 
-| In | Add | For |
+## What it seals that version 4 does not
+
+| In | What |
+|---|---|
+| A state | Each relay's attendance, the regulars of this epoch and the last, the electorate's hash and the weights' name |
+| A relay's standing | Rule 5's, and the number of the last hearing that judged it |
+| A report | The pledge bit. Its signature is valid by the cofactored equation. |
+| Signatures | Two purposes: a bare pledge, and an endorsement |
+| A list | `directory_size` is 0 if the directory does not state it. |
+| A genesis | Format 6 starts on version 5. Its founders are qualified. |
+
+The statement, header, verdict, table and deltas keep their bytes. So clients of 0.4.0 follow a network through the switch, until its first restart.
+
+## The first state is version 4's
+
+Nodes of 0.4.0 help to seal the last epoch of version 4, and that statement hashes the next state. So the first state of version 5 cannot have anything new, though the plan had assumed that it would.
+
+Its attendance is derived when it is read: each relay that was steady in the last day and has ever reported counts as a founder. A restart from that one state must carry the whole state as its proof, 10 MB at 30,000 relays, since it has no electorate's hash.
+
+The first draft counted its places from those that were steady *now*. A bad directory at the switch then left 30 places of 100, and 30 reports completed an epoch. `ReplacedIds`, a test of version 4, showed that once it ran under both.
+
+## Standing
+
+Rule 5 names kept partners by small tags, and gives a free tag to the next newcomer. The log, though, keeps the standing of a relay that has left for six weeks. It would come back with another's tag, and with six epochs of proof.
+So each relay's memory counts the hearings. One that missed the last is still a witness, but has no tag, pairs or proof. The same test covers standing that version 4 left among the former relays.
+
+An epoch's number would not have served, since numbers start again in a genesis that takes over standing.
+
+## Naming the weights
+
+| Design | Trouble |
+|---|---|
+| Reports signal a hash, and the notice carries it | 32 bytes in each report, and a second kind of upgrade with its own count |
+| The genesis names them | A refit could then never happen. |
+| Nothing names them | A build with other weights computes another verdict, and stops with no hint of why. |
+| **A refit is the next version number, with the same code. Each state records the hash.** | Every file of weights that was ever released must ship, as data. |
+
+The last needs no new mechanism, and nothing can name weights that no release has. A program with other weights refuses the state, and says so.
+
+## Where the plan changed
+
+| Planned | Built | Why |
 |---|---|---|
-| Each relay of a state | `Attendance`: credit, and whether it has qualified. It stays with the id through a change of key or address, and ends with the enrolment. | [attendance.md](attendance.md) |
-| | The new rule's standing | The rule |
-| A state | `places` | attendance.md |
-| | `former` and `former_places`, and the hash of its `Electorate` at the front | [restart.md](restart.md#bytes) |
-| A report | The pledge bit | restart.md |
-| Signatures | Two purposes: a bare pledge, and an endorsement | restart.md |
-| The log | `Record` and `Restart`, and so gaps between epochs' numbers | restart.md |
-| A list | `directory_size` of 0 for "not stated". A block takes the median of those stated if f + 1 are, and else 0. | So that clients can tell unknown adoption from 100% |
-| A verdict | How many relays were expected to report, beside how many are enrolled | The same gauge, which would otherwise count the dead |
-| Genesis | A format that starts on version 5, terms of at least three epochs, and standing from an export | restart.md |
+| The verdict states how many relays were expected to report. | It does not. | Clients of 0.4.0 read the full verdict as well as the table, and refuse a byte more. The count would also be a worse gauge of adoption than the one that the table has: it includes dead regulars, and the rows that are not `offline` do not. |
+| A block takes the median of the directory sizes that are stated, if f + 1 are. | The median of all, zeros included, as before | With f + 1 stated, f can be false, and so can their median. Of 2f + 1 lists the plain median is above 0 exactly when f + 1 state a size, and lies between two honest lists. |
+| Terms of at least three epochs, so that no draw after a restart goes by older reports | A term in which nobody has reported keeps its committee. | A network that switches keeps its genesis, so a limit there would not have reached it. And `--term-epochs 2` goes on working. |
+| A relay that leaves drops out of the former electorate, and its place stays. | Its key keeps its say for that epoch. | If two fifths of a small network left in one block, no quorum could ever form. |
+| Only regulars are neighbours and keepers. | All are, but for the dormant and the replaced that have no place. | A network that has tripled would hang on its first third for weeks. |
 
-These change what is sealed, but no encoding:
+`directory` does not yet name the relays that have been silent for a month.
 
-- After each block come `attendance_after_close`, then the roster's changes, then `places_after_close`. The lot uses the beacon that the block opens.
-- The committee is `seat_from(pool_among(regulars(...)))`. A small network no longer fills its seats with the dead.
-- Completeness counts `expected_to_report`, in place of the relays that are paired and not replaced.
-- The schedule must spend no partners on relays without credit beyond the few that a returning one needs. Otherwise the dead dilute each witness's partners, until it has answers from under a quarter of them.
-- Neighbours, keepers and the signals for version 6 go by the regulars, where they now go by the steady or the relays that are not replaced.
-
-Members can then stop leaving silent newcomers out of their lists. Nodes must warn once under 80% of the places report, and `directory` should name the relays that have been silent for a month.
-
-## The switch
-
-In the first state of version 5, each relay that was steady in the last day and has ever reported is `Attendance::of_founder()`. The places are `places_after_close(0, ...)` of those. So an outage at the switch takes no place away.
-
-Once nodes offer version 5, `tests/faults/two_releases_test.py` needs its switch on real nodes back, which 17068b00 had for the last one.
+## The switch from version 4
 
 Version 4's draw is frozen, which leaves three hazards. Each is a pause that loses nothing.
 
 | Hazard | It ends when |
 |---|---|
-| [Relays go back](bugs/going-back-late-seats-the-dead.md) to 0.4.0 in the last two epochs. | They upgrade again. |
-| The switch needs signals from only 75% of the steady, of which a tenth may be dead and a fifth false. With silent colluders, 52% then pledge, where 60% must. And at that extreme the committee has no quorum in one draw of nine. | More nodes upgrade, and in the second case a restart follows. So a restart must work on the very first state of version 5. |
+| [Relays go back](bugs/going-back-late-seats-the-dead.md) to 0.4.0 in the last two epochs. | They upgrade again, or a restart follows if 60% still run version 5. |
+| The switch needs signals from only 75% of the steady, of which a tenth may be dead and a fifth false. With silent colluders, 52% then pledge, where 60% must. | More nodes upgrade. |
 | Over a quarter of the steady are dead and never signalled, so the switch never comes. | Maintainers unlist them. |
 
-Nodes could avoid the second by taking their signals back unless the last block shows 75% of the steady both alive and upgraded. Every node sees the same block, so colluders cannot split them. But colluders and 10% of dead relays could then put the switch off for ever, and version 5 is the cure for dead relays. We would not build it.
+The first arises because a signal outlives its relay. Upgraded nodes control only their reports and their lists, so we tried one design with each. [late-signals.patch](version-5/late-signals.patch) has both.
 
-For later switches, version 5 should seat the new committee first, under the old rules. The new rules then start with a block whose reports show them known to three quarters of the places, and to a quorum of those seats. Relays that go back before that block only put the switch off. That is a design by argument alone.
+- **Hold back.** Two fifths of the relays signal version 4 throughout the notice, but for the one epoch whose reports the draw goes by. So some signals must be fresh.
+- **Unlist.** Members leave every relay out of their lists at one close, which costs nothing. At the close that the draw goes by, they leave out those with no report. With two misses those are not steady, so their old signals do not count.
+
+The figures are the simulator's, on seeds 1 to 10 for the two stalls, and on seed 1 for the other tests of `NewRules`.
+
+| | As built | Hold back | Unlist |
+|---|---|---|---|
+| Five of seven go back just as reports are due: switches that stall | 10 | 5 | 10 |
+| Of 20, five are dead and five go back then: switches that stall | 10 | 10 | 0 |
+| Other tests that fail, since a sound switch is put off | 0 | 0 | 3 |
+
+Neither ships. Holding back leaves the notice 60% of the reports, and it is dropped under half. So colluders and 2% of stragglers could cancel it for ever.
+Unlisting does nothing once f + 1 seats run 0.4.0, since they list everybody. It also uses up each relay's one allowed miss for twelve hours.
+And neither touches the last epoch, in which version 4 has already decided.
+
+## Later switches
+
+From version 5 on, the new committee is drawn only from regulars that signalled at the close before, and the old term's last block must bear that out. It needs signals from three quarters of the places, and from a quorum of the new seats.
+If it does not, that committee serves under the old rules. `LaterRules` plays two of the cases that stall the switch from version 4, and both only put it off.
+
+Colluders who signal falsely can still pause a switch, if 18% of the relays go back after the draw. No bar closes that. The log is the same as when those 18% are colluders who withdraw and honest relays that are down, and a higher bar would give them a veto.
+Three quarters less the colluders is 60%, so a restart ends such a pause.
+
+## On real nodes
+
+@REAL
+
+## Cost
+
+`close_path 30000 4` and `close_path 30000 5`, at -O3 on one core of a busy machine, in turn and three times each. Each cell is the best and the worst run, in ms of processor time.
+
+| Step | Version 4 | Version 5 |
+|---|---|---|
+| Judge, with reading and writing the standing | 1,904 to 2,048 | 1,195 to 1,213 |
+| Make the verdict and the state | 38 to 42 | 41 to 54 |
+| Conclude: attendance, the electorate and the state's hash | 25 to 28 | 35 to 42 |
+| Open the next epoch, with its schedule | 253 to 267 | 161 to 179 |
+| Check a whole block, as `recompute` and a node that catches up do | 2,327 to 2,356 | 1,622 to 1,696 |
+| The state, in MB | 9.6 | 9.8 |
+
+The gain in checking a block is from batches of 128 reports alone. Gossip still checks each report by itself.

@@ -29,5 +29,5 @@ Status: open
 - **From version 4 on** the log makes that test itself, so release 0.5.0 has neither mend: they ran only under version 3. The tests now play the switch from version 4, where the case under "Left" passes.
   Two others fail there, as they would with release 0.4.0. Relays that go back just as reports are due have no time to report, so their last signals stand. If they and the dead are half of the relays, the draw takes that for a stall, and seats them.
 - **Why the switch to version 5 keeps that window.** Version 4 fixes the draw and the switch as the term's last epoch opens. Whoever goes back in that epoch is seated, and no node has a choice left. The two mends above would win back only the epoch before, and only if half of the relays miss it.
-  The log then waits, loses nothing, and goes on once those nodes are upgraded again, as each tells its operator. [Version 5 can close the window](../version-5.md#the-switch) for later switches.
+  The log then waits, loses nothing, and goes on once those nodes are upgraded again, as each tells its operator. [Two more attempts failed](../version-5.md#the-switch-from-version-4), and version 5 closes the window for later switches.
 - **Tests.** `NewRules.GoOnOnceThoseThatWentBackTooLateHaveUpgradedAgain` shows that. `NewRules.SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue` and `NewRulesInASmallNetwork.WaitIfMostGoBackJustAsReportsAreDue` are expected to fail.
