@@ -23,6 +23,11 @@ Its attendance is derived when it is read: each relay that was steady in the las
 
 The first draft counted its places from those that were steady *now*. A bad directory at the switch then left 30 places of 100, and 30 reports completed an epoch. `ReplacedIds`, a test of version 4, showed that once it ran under both.
 
+## The pledge bit
+
+It first stood beside the flag of a short report, in `relay`. But a receipt is checked against that field, so every program that followed the manual of 0.4.0 refused its own receipts. The history check, which is such a program, showed it.
+It is now the top bit of `newest_rules`. Version 4 goes on reading those 16 bits as a number.
+
 ## Standing
 
 Rule 5 names kept partners by small tags, and gives a free tag to the next newcomer. The log, though, keeps the standing of a relay that has left for six weeks. It would come back with another's tag, and with six epochs of proof.

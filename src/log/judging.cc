@@ -9,7 +9,7 @@ Measurements measurements_of(const Context& context, const Body& body) {
   for (const Part& report : body[Section::kReports]) {
     auto read = body_of<Report>(report.bytes);
     // A program that knows only version 1 means a slow answer by these, which must not be taken for a quick one.
-    if (read.newest_rules == RuleVersion{1} && context.state.rules != RuleVersion{1}) {
+    if (read.signal_under(context.state.rules) == RuleVersion{1} && context.state.rules != RuleVersion{1}) {
       std::ranges::replace_if(read.round_trips, &RoundTrip::is_ipv4_only, RoundTrip{RoundTrip::kSlowest});
     }
     std::ranges::copy(read.round_trips, measurements.begin() + context.schedule.first[report.slot]);

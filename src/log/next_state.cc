@@ -5,7 +5,9 @@
 namespace driftway {
 namespace {
 
-RuleVersion newest_rules_in(const Part& report) { return Report::head_of(report.bytes).newest_rules; }
+RuleVersion signal_in(const Context& context, const Part& report) {
+  return Report::head_of(report.bytes).signal_under(context.state.rules);
+}
 
 // `next` holds the epoch's own roster and former relays.
 void advance_roster(State& next, const Context& context, const Body& body, const Assessment& judgement,
@@ -19,7 +21,7 @@ void advance_roster(State& next, const Context& context, const Body& body, const
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
     std::optional<SavedReport> saved;
     if (const Part* report = find_part(body[Section::kReports], relay)) {
-      saved = {context.epoch(), newest_rules_in(*report)};
+      saved = {context.epoch(), signal_in(context, *report)};
     }
     context.rules->changes.listing.note_close(roster[relay], !unlisted.has(relay), saved);
   }
@@ -53,7 +55,7 @@ Signals signals_of(const Context& context, const Body& body, const Committee& ne
   for (const Part& report : body[Section::kReports]) {
     if (!voters.has(report.slot)) continue;
     ++reports;
-    if (newest_rules_in(report) > context.state.rules) {
+    if (signal_in(context, report) > context.state.rules) {
       ready.insert(context.state.roster[report.slot].entry.key);
     }
   }

@@ -8,7 +8,8 @@ namespace driftway {
 namespace {
 
 constexpr std::uint32_t kShortReport = 1U << 31;  // In `relay`, where no valid report of two-byte times has it.
-constexpr std::uint32_t kPledgingReport = 1U << 30;
+// In `newest_rules`, so that programs which check a receipt by the report's `relay` need not know of it.
+constexpr std::uint16_t kPledgingReport = 1U << 15;
 
 // The units that each byte stands for: 32 even steps, then 32 to each doubling, and at last 16.
 constexpr std::array<std::uint16_t, 256> kScale = [] {
@@ -36,12 +37,17 @@ RoundTrip time_of(std::uint8_t byte, bool is_ipv4_only) {
   return is_ipv4_only ? RoundTrip::over_ipv4_only(time.time()) : time;
 }
 
+RuleVersion with_pledge_bit(const Report& report) {
+  return {static_cast<std::uint16_t>(report.newest_rules.value | (report.pledges ? kPledgingReport : 0))};
+}
+
 Report read_report_head(Reader& reader) {
   Report report;
   reader.get_all(report.epoch, report.relay, report.newest_rules);
   report.is_short = (report.relay.value & kShortReport) != 0;
-  report.pledges = (report.relay.value & kPledgingReport) != 0;
-  report.relay.value &= ~(kShortReport | kPledgingReport);
+  report.relay.value %= kShortReport;
+  report.pledges = report.newest_rules.value >= kPledgingReport;
+  report.newest_rules.value %= kPledgingReport;
   return report;
 }
 
@@ -50,7 +56,7 @@ Report read_report_head(Reader& reader) {
 RoundTrip in_one_byte(RoundTrip exact) { return time_of(byte_of(exact), exact.is_ipv4_only()); }
 
 void Report::write(Writer& writer) const {
-  writer.put_all(epoch, relay.value | (is_short ? kShortReport : 0) | (pledges ? kPledgingReport : 0), newest_rules);
+  writer.put_all(epoch, relay.value | (is_short ? kShortReport : 0), with_pledge_bit(*this));
   if (!is_short) return writer.put(round_trips);
   Bytes bytes;
   Bitmap ipv4_only;
@@ -60,6 +66,10 @@ void Report::write(Writer& writer) const {
     bytes.push_back(byte_of(rounded));
   }
   writer.put_all(bytes, ipv4_only);
+}
+
+RuleVersion Report::signal_under(RuleVersion rules) const {
+  return rules < kFirstRulesWithAttendance ? with_pledge_bit(*this) : newest_rules;
 }
 
 Report Report::head_of(ByteView encoded) {

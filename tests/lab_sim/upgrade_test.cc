@@ -187,6 +187,27 @@ TEST_F(NewRules, GoOnOnceThoseThatWentBackTooLateHaveUpgradedAgain) {
   EXPECT_EQ(scene.state().rules, kOld + 1);
 }
 
+// The restart's base is then the last epoch of version 4, whose next state names no electorate.
+TEST_F(NewRules, GoOnByARestartIfThreeFifthsStillRunThem) {
+  begin_notice(0, 0);
+  scene.run_epochs(5);
+  const Context& last = *scene.simulation.reference.open().context;
+  for (std::size_t gone = 0; Machine * node : scene.simulation.honest_machines()) {
+    const PublicKey& key = node->installation.settings.relays.front().key.public_key();
+    if (std::ranges::count(last.next_keys, key) == 0 || ++gone > 7) continue;
+    go_back(*node);
+    node->restart();
+  }
+  scene.run_epochs(1);
+  scene.simulation.disturb(kUntilHealed);
+  scene.simulation.run_for(3 * scene.simulation.shape.epoch_length);
+  ASSERT_EQ(scene.open_epoch(), Epoch{8});
+  ASSERT_FALSE(scene.state().participation);
+  scene.restarter.restart();
+  EXPECT_GT(scene.open_epoch(), Epoch{16});
+  EXPECT_EQ(scene.state().rules, kOld + 1);
+}
+
 // Three of the pool's 15 are then dead. Three colluders can show just this to some nodes alone.
 TEST_F(NewRules, WaitIfAFewGoBackAtTheLastMomentWhileAQuarterAreDead) {
   begin_notice(0, 5);

@@ -93,23 +93,19 @@ TEST(Version5, ARefitIsTheNextVersionAndKeepsAllStanding) {
   EXPECT_EQ(decode<Verdict>(outcome.verdict).findings.at(0).since, Epoch{1});
 }
 
-TEST(Version5, IsTheFirstToTakeAPledge) {
+// Release 0.4.0 takes the same bytes for the signal of a very late version.
+TEST(Version5, IsTheFirstToReadAPledgeAndLeavesTheReportsRelayAsItWas) {
   for (const RuleVersion version : {RuleVersion{4}, RuleVersion{5}}) {
     Chain chain(small_genesis(4, 4, version));
     chain.close();
-    for (const bool is_short : {false, true}) {
-      auto report = body_of<Report>(chain.report(3).bytes);
-      report.is_short = is_short;
-      report.pledges = true;
-      const Part part = chain.sign(key_of(3), Purpose::kReport, 3, report);
-      EXPECT_TRUE(Report::head_of(part.bytes).pledges);
-      EXPECT_EQ(Report::head_of(part.bytes).relay, RelayIndex{3});
-      if (version == RuleVersion{5}) {
-        check_part(*chain.context, Section::kReports, part);
-      } else {
-        EXPECT_THROW(check_part(*chain.context, Section::kReports, part), Invalid);
-      }
-    }
+    Body body = chain.body();
+    const Part plain = chain.report(3, Microseconds{900}, version);
+    auto report = body_of<Report>(plain.bytes);
+    report.pledges = true;
+    const Part& pledging = body[Section::kReports][3] = chain.sign(key_of(3), Purpose::kReport, 3, report);
+    EXPECT_TRUE(Report::head_of(pledging.bytes).pledges);
+    EXPECT_TRUE(std::ranges::equal(ByteView(pledging.bytes).first(8), ByteView(plain.bytes).first(8)));
+    EXPECT_EQ(chain.close(body).next.roster[3].last_signal.value, version == RuleVersion{5} ? 5 : 0x8004);
   }
 }
 
