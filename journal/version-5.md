@@ -56,8 +56,6 @@ The last needs no new mechanism, and nothing can name weights that no release ha
 | A relay that leaves drops out of the former electorate, and its place stays. | Its key keeps its say for that epoch. | If two fifths of a small network left in one block, no quorum could ever form. |
 | Only regulars are neighbours and keepers. | All are, but for the dormant and the replaced that have no place. | A network that has tripled would hang on its first third for weeks. |
 
-`directory` does not yet name the relays that have been silent for a month.
-
 ## The switch from version 4
 
 Version 4's draw is frozen, which leaves three hazards. Each is a pause that loses nothing.
@@ -95,7 +93,8 @@ Three quarters less the colluders is 60%, so a restart ends such a pause.
 
 ## On real nodes
 
-@REAL
+`tests/faults/two_releases_test.py` takes six nodes of 0.4.0 through the switch one by one, with one left behind and with that release's clients.
+The outside check's scenario `switch` (seed 1) switched in epoch 32 of 64, among 52 faults, and broke none of its promises.
 
 ## Cost
 

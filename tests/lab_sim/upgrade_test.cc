@@ -192,9 +192,11 @@ TEST_F(NewRules, GoOnByARestartIfThreeFifthsStillRunThem) {
   begin_notice(0, 0);
   scene.run_epochs(5);
   const Context& last = *scene.simulation.reference.open().context;
-  for (std::size_t gone = 0; Machine * node : scene.simulation.honest_machines()) {
+  std::vector<Machine*> sent_back;
+  for (Machine* node : scene.simulation.honest_machines()) {
     const PublicKey& key = node->installation.settings.relays.front().key.public_key();
-    if (std::ranges::count(last.next_keys, key) == 0 || ++gone > 7) continue;
+    if (std::ranges::count(last.next_keys, key) == 0 || sent_back.size() == 7) continue;
+    sent_back.push_back(node);
     go_back(*node);
     node->restart();
   }
@@ -203,8 +205,11 @@ TEST_F(NewRules, GoOnByARestartIfThreeFifthsStillRunThem) {
   scene.simulation.run_for(3 * scene.simulation.shape.epoch_length);
   ASSERT_EQ(scene.open_epoch(), Epoch{8});
   ASSERT_FALSE(scene.state().participation);
+  for (Machine* node : sent_back) scene.faults.kill(*node, kUntilHealed);  // They have halted, and owe no verdict.
   scene.restarter.restart();
   EXPECT_GT(scene.open_epoch(), Epoch{16});
+  for (Machine* node : sent_back) node->installation.network = upgraded;
+  scene.heal_and_recover();
   EXPECT_EQ(scene.state().rules, kOld + 1);
 }
 
