@@ -98,13 +98,14 @@ export class Choice implements Iterable<Relay> {
   /** All of the network's relays, also those that take no part. Null if the verdict does not say. */
   readonly directorySize: number | null;
   readonly #core: Core;
-  readonly #handle: Pointer;
+  readonly #rows: { handle: Pointer };
 
-  /** @internal */
-  constructor(core: Core, handle: Pointer) {
+  /**
+   * @internal It takes the handle. `earlier` is by the same filter, and its rows are shared if the verdict is the same
+   * too: the collector cannot see what a handle weighs, so a busy caller's would pile up.
+   */
+  constructor(core: Core, handle: Pointer, earlier?: Choice) {
     this.#core = core;
-    this.#handle = handle;
-    unused.register(this, [new WeakRef(core), handle]);
     const fields = core.fields(handle);
     this.count = fields.u32();
     this.account = fields.text();
@@ -119,11 +120,18 @@ export class Choice implements Iterable<Relay> {
     const restart = fields.i64();
     this.restartedAtEpoch = restart < 0 ? null : restart;
     this.network = fields.text();
+    if (earlier?.epoch === this.epoch) {
+      this.#rows = earlier.#rows;
+      core.call((exports) => exports.driftway_choice_free(handle));
+    } else {
+      this.#rows = { handle };
+      unused.register(this.#rows, [new WeakRef(core), handle]);
+    }
   }
 
   /** One relay, drawn by weight, so that many relays on one machine count as one. */
   pick(): Relay {
-    return this.#at(this.#core.call((exports) => exports.driftway_pick(this.#handle, this.#core.lendEntropy())));
+    return this.#at(this.#core.call((exports) => exports.driftway_pick(this.#rows.handle, this.#core.lendEntropy())));
   }
 
   *[Symbol.iterator](): Iterator<Relay> {
@@ -132,7 +140,7 @@ export class Choice implements Iterable<Relay> {
 
   #at(place: number): Relay {
     return this.#core.call((exports) => {
-      const row = exports.driftway_relay_at(this.#handle, place);
+      const row = exports.driftway_relay_at(this.#rows.handle, place);
       if (row === 0) throw new DriftwayError("OUT_OF_MEMORY", "memory has run out");
       const relay = relayOf(this.#core.fields(row));
       exports.driftway_relay_free(row);

@@ -39,6 +39,7 @@ export interface Platform {
 }
 
 const [DONE, GET, DROP] = [0, 1, 2];
+const MOST_FILTERS = 1024;
 const LONGEST_NAP_MS = 60_000; // A timer stands still while the machine sleeps, and the clock does not.
 
 const unixSeconds = (): bigint => BigInt(Math.floor(Date.now() / 1000));
@@ -62,6 +63,8 @@ export class Client {
   readonly #checkWayTo: (url: string) => void;
   #queue: Promise<unknown> = Promise.resolve();
   #unsaved?: DriftwayError;
+  readonly #choices = new Map<string, Choice>(); // The last by each filter, all of one epoch.
+  #lastEpoch?: number;
 
   private constructor(core: Core, store: Store | null, fetch: Fetch | undefined, platform: Platform) {
     this.#core = core;
@@ -146,7 +149,12 @@ export class Client {
     return core.call((exports) => {
       const choice = core.lendRoom();
       this.#check(exports.driftway_choose_at(this.#handle, ...core.lendSettings(settings), unixSeconds(), choice));
-      return new Choice(core, core.fields(choice).u32());
+      const filterName = JSON.stringify(settings);
+      const made = new Choice(core, core.fields(choice).u32(), this.#choices.get(filterName));
+      if (this.#choices.size >= MOST_FILTERS || made.epoch !== this.#lastEpoch) this.#choices.clear();
+      this.#choices.set(filterName, made);
+      this.#lastEpoch = made.epoch;
+      return made;
     });
   }
 

@@ -101,6 +101,18 @@ await test("a verdict that cannot be saved is not used", async (context) => {
   assert.ok(asking.choose().count > 0);
 });
 
+await test("choices that are no longer held take no memory, though the collector has not run", async (context) => {
+  const instances = context.mock.method(WebAssembly, "instantiate").mock;
+  const asking = await client({ from: await mirror(context, honest) });
+  await asking.refresh();
+  const { exports } = (await instances.calls[0].result) as unknown as WebAssembly.Instance;
+  const size = (): number => (exports.memory as WebAssembly.Memory).buffer.byteLength;
+  const [first, before] = [asking.choose(), size()];
+  for (let request = 0; request < 60_000; ++request) asking.choose();
+  assert.equal(size(), before);
+  assert.deepEqual([...first], [...asking.choose()]);
+});
+
 await test("no mistake loosens a filter or widens the sources", async (context) => {
   const asking = await client({ from: await mirror(context, honest) });
   await asking.refresh();
