@@ -61,13 +61,15 @@ class Live(OperatorTest):
             self.assertFalse({"cookie", "referer", "if-none-match"} & request["headers"].keys(), request)
 
     def start_nginx(self, node: Operator) -> None:
-        """With the README's mirror, and beside it the app's site, whose cookie a browser would send to that too."""
+        """With the manual's mirror, and beside it the app's site, whose cookie a browser would send to that too."""
         key = ["-newkey", "rsa:2048", "-nodes", "-keyout", "privkey.pem", "-out", "fullchain.pem", "-subj", "/CN=test"]
         subprocess.run(["openssl", "req", "-x509", *key], cwd=self.folder, check=True, capture_output=True)
-        (recipe,) = re.findall(r"(?s)```nginx\n(.*?)```", (DOCS.parent / "javascript/README.md").read_text())
+        proxy, *_, for_browsers = re.findall(r"(?s)```\w*\n(.*?)```", (DOCS / "mirrors.md").read_text())
+        recipe = proxy.replace("listen 80;", for_browsers)
         for old, new in {
-            "/var/cache/nginx-tls": "cache",
+            "/var/cache/nginx": "cache",
             "listen 443": f"listen {node.address}:{MIRROR_PORT}",
+            "listen [::]:80;": "",
             "listen [::]:443 ssl;": "",
             "/etc/letsencrypt/live/mirror.example.org/": "",
             "http://127.0.0.1:7401": node.public_url,
