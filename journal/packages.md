@@ -62,4 +62,7 @@ A process's first `open` takes 50 to 81 ms, to unpack and compile. At 9,000 rela
 | What is drawn | The sealed table itself. The node's JSON, compared with it afterwards. | The JSON. The page is drawn at once, and has one way of drawing with or without the checker. The outcome is kept by the identity of the object that was drawn. |
 | Who builds it | Everybody. Whoever has micromamba. Whoever asks. | Whoever asks, by `CHECKER=ON`. A volunteer's `make` and the Debian package would otherwise fetch 2 GB from outside Debian. Their pages say "Not checked". |
 
-A first visit downloads the genesis and every handover. By estimate that is 7 MB and some seconds for each year of the network's age. The browser keeps the last committee, so later visits need neither, unless they look at an earlier term.
+A first visit downloads the genesis and every handover. In Chromium, with 9,000 relays and a month of handovers (582 KB), the page was drawn after 0.5 s and checked after 1.6 s. So each year of a network's age should add about 7 MB and 11 s.
+The browser keeps the last committee, and a second visit was checked after 0.4 s. An earlier term starts from the genesis again.
+
+The first draft gave up at any 404. But on the way across a restart the core asks for a file that only static mirrors have, so no later epoch could be checked. A missing file now goes to the core.

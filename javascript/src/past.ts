@@ -17,6 +17,9 @@ export interface PastVerdict {
   relays: PastRelay[];
 }
 
+/** A node's file at a path such as "/v1/genesis", or undefined if it has none. */
+export type Get = (path: string) => Promise<Uint8Array | undefined>;
+
 const NEEDS_FILE = -1;
 
 /** It follows the committees from the genesis. So it trusts that no quorum's keys have ever leaked. */
@@ -38,8 +41,8 @@ export class Past {
     return past;
   }
 
-  /** `get` has a node's file at a path such as "/v1/genesis". If one is forged, the error's code is BAD_FILE. */
-  verdict(epoch: number, get: (path: string) => Promise<Uint8Array>): Promise<PastVerdict> {
+  /** If a file is forged, the error's code is BAD_FILE. */
+  verdict(epoch: number, get: Get): Promise<PastVerdict> {
     const verdict = this.#queue.then(() => this.#fetch(epoch, get));
     this.#queue = verdict.catch(() => undefined);
     return verdict;
@@ -55,7 +58,7 @@ export class Past {
     });
   }
 
-  async #fetch(epoch: number, get: (path: string) => Promise<Uint8Array>): Promise<PastVerdict> {
+  async #fetch(epoch: number, get: Get): Promise<PastVerdict> {
     const core = this.#core;
     if (epoch !== epoch >>> 0) throw new DriftwayError("BAD_ARGUMENT", "the epoch is not a whole number");
     try {
@@ -65,7 +68,9 @@ export class Past {
         const path = this.#text();
         const file = await get(path);
         core.call((exports) =>
-          this.#check(exports.driftway_past_give(core.lendText(path), core.lendBytes(file), file.length)),
+          this.#check(
+            exports.driftway_past_give(core.lendText(path), file ? core.lendBytes(file) : 0, file?.length ?? 0),
+          ),
         );
       }
     } finally {

@@ -15,15 +15,16 @@ struct NeedsFile {
 
 struct Past {
   NetworkId network;
-  std::map<Epoch, client::Checkpoint> committees;  // By the start of their terms.
-  std::map<std::string, Bytes> files;              // For one epoch's check, which starts again as each arrives.
+  std::map<Epoch, client::Checkpoint> committees;     // By the start of their terms.
+  std::map<std::string, std::optional<Bytes>> files;  // For one epoch's check, which starts again as each arrives.
   std::string text;
   Bytes saved;
 
   Bytes file_at(const std::string& path) const {
     const auto found = files.find(path);
     if (found == files.end()) throw NeedsFile{path};
-    return found->second;
+    if (!found->second) throw Error("the node does not have {}", path);
+    return *found->second;
   }
 
   void learn(client::Checkpoint committee) {
@@ -120,8 +121,9 @@ int driftway_past_save(driftway_bytes* saved) {
 
 void driftway_past_forget_files() { past.files.clear(); }
 
+// `file` is null if the node lacks it.
 int driftway_past_give(const char* path, const std::uint8_t* file, std::size_t size) {
-  return guarded([&] { past.files[path].assign(file, file + size); });
+  return guarded([&] { past.files[path] = file == nullptr ? std::nullopt : std::optional(Bytes(file, file + size)); });
 }
 
 // The choice has all of the table's relays, which in an incomplete epoch are none.

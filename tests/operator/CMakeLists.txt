@@ -10,11 +10,11 @@ set_tests_properties(operator.proxy_test PROPERTIES SKIP_REGULAR_EXPRESSION "ski
 set(web ${PROJECT_SOURCE_DIR}/web)
 file(GLOB browser_test CONFIGURE_DEPENDS ${web}/package*.json ${web}/test/*.ts)
 add_custom_command(
-  OUTPUT page.test.js new_network.test.js history.test.js seal.test.js
+  OUTPUT page.test.js new_network.test.js history.test.js seal.test.js restart.test.js
   COMMAND ${CMAKE_COMMAND} -E copy ${browser_test} .
   COMMAND ${NPM} ci --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error
-  COMMAND node_modules/.bin/esbuild page.test.ts new_network.test.ts history.test.ts seal.test.ts --bundle
-          --packages=external --platform=node --format=esm --outdir=. --log-level=warning
+  COMMAND node_modules/.bin/esbuild page.test.ts new_network.test.ts history.test.ts seal.test.ts restart.test.ts
+          --bundle --packages=external --platform=node --format=esm --outdir=. --log-level=warning
   DEPENDS ${browser_test}
   VERBATIM)
 add_custom_target(browser_test ALL DEPENDS page.test.js)

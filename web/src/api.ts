@@ -137,7 +137,7 @@ const BAD_REQUEST = 400;
 const NOT_FOUND = 404;
 const TOO_MANY_REQUESTS = 429;
 
-const capitalized = (text: string): string => text.charAt(0).toUpperCase() + text.slice(1);
+export const capitalized = (text: string): string => text.charAt(0).toUpperCase() + text.slice(1);
 
 /** The node's own answer that it does not have something, as against a failure to ask it. */
 export class Missing extends Error {}
@@ -226,7 +226,11 @@ async function ask<Answer>(
 export const get = <Answer>(path: string, { isWanted }: { isWanted?: () => boolean } = {}): Promise<Answer> =>
   ask(path, (body) => parsed(body) as Answer | null, isWanted);
 
-export const getBytes = (path: string): Promise<Uint8Array> => ask(path, (body) => new Uint8Array(body));
+export const getBytes = (path: string): Promise<Uint8Array | undefined> =>
+  ask(path, (body) => new Uint8Array(body)).catch((error) => {
+    if (error instanceof Missing) return undefined;
+    throw error;
+  });
 
 export async function getVerdict(epoch: string): Promise<Verdict> {
   type Row = [string, string, string, number, number, Status, string, number, Basis, boolean | null];

@@ -18,7 +18,11 @@ export const GRADE_NAMES: Record<Grade, string> = {
 export function basisOf({ status, reason, basis }: Judged): string {
   if (status !== "verified") return "";
   if (basis === "proven") return "proven";
-  return basis === null || reason === "carried-over" ? "its record" : basis === "own-town" ? "own town only" : "other places";
+  return basis === null || reason === "carried-over"
+    ? "its record"
+    : basis === "own-town"
+      ? "own town only"
+      : "other places";
 }
 
 export const gradeOf = (relay: Judged): Grade =>

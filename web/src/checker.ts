@@ -1,5 +1,5 @@
 // The npm package's check of a past epoch. It is a file of its own, so that the page is drawn before it has come.
-import { Past, type PastVerdict } from "../../javascript/src/past";
+import { type Get, Past, type PastVerdict } from "../../javascript/src/past";
 import type { VerdictId } from "./api";
 
 const KEPT = "committee"; // The latest that this browser has reached, which spares the next visit the handovers.
@@ -15,10 +15,7 @@ async function resumed(network: string): Promise<Past> {
   }
 }
 
-export async function sealedVerdict(
-  { network, epoch }: VerdictId,
-  get: (path: string) => Promise<Uint8Array>,
-): Promise<PastVerdict> {
+export async function sealedVerdict({ network, epoch }: VerdictId, get: Get): Promise<PastVerdict> {
   if (open?.network !== network) open = { network, past: resumed(network) };
   const past = await open.past;
   const verdict = await past.verdict(epoch, (path) => get(path.slice(1)));

@@ -20,7 +20,8 @@ const LOCATIONS = {
 function proofOf({ finding, group, has_proof, location, proving }: Explanation): [value: string, note: string] {
   if (proving?.step.endsWith("refused")) return ["Not believed", LOCATIONS[location]];
   if (finding?.status !== "verified") return ["None", LOCATIONS[location]];
-  if (proving?.step === "earlier-proof") return ["Earlier", `It lasts for ${counted(proving.epochs_left, "more epoch")}`];
+  if (proving?.step === "earlier-proof")
+    return ["Earlier", `It lasts for ${counted(proving.epochs_left, "more epoch")}`];
   if (proving && !finding.within_km) return ["Loose", "Its other times put it farther off"];
   if (finding.reason === "carried-over") return ["Its record", "Not proved in this epoch"];
   if (!has_proof || !finding.within_km) return ["None of its own", "It stands with its group"];
@@ -84,7 +85,10 @@ function historyList({ id, network, epoch, history, history_from }: Explanation)
   const first = history[0].epoch;
   if (first > 1) {
     const href = addressOf({ relay: id, ...pinTo({ network, epoch: first - 1 }) });
-    const earlier = first === history_from ? html("a", { href }, "Earlier") : "No earlier finding is kept here";
+    const earlier =
+      first === history_from
+        ? html("a", { href }, "Earlier")
+        : `No finding for the ${counted(first - history_from, "epoch")} before`;
     entries.unshift(html("li", { class: "quiet" }, earlier));
   }
   return html("ol", { class: "history" }, ...entries);
@@ -113,8 +117,8 @@ function dispute(explanation: Explanation): HTMLElement[] {
   const outcome = explanation.proving
     ? `Its town is ${group.refused ? "split, so only other towns can prove it" : "not split"}.`
     : group.refused
-    ? "Its group is refused."
-    : `Its group stands${contested ? ", but does not speak for this relay" : ""}.`;
+      ? "Its group is refused."
+      : `Its group stands${contested ? ", but does not speak for this relay" : ""}.`;
   const sides = [
     ...side(
       `Its group has ${counted(group.members_in_town, "relay")} in this town. These claim the same town, but have ` +

@@ -1,7 +1,7 @@
 // Checks the answer on the screen against the committee's seal, and says just what that has shown.
 //
 // The outcome belongs to the very object that was drawn, so no other answer can come to stand under it.
-import { type Explanation, getBytes, type Verdict } from "./api";
+import { capitalized, type Explanation, getBytes, type Verdict } from "./api";
 import { html } from "./dom";
 import { contradiction } from "./sealed-rows";
 
@@ -25,7 +25,7 @@ async function check(shown: Shown): Promise<Outcome> {
   } catch (error) {
     const { message, code } = error as Error & { code?: unknown };
     if (code === "BAD_FILE") return { kind: "refuted", cause: `The node's proof is false: ${message}` };
-    return { kind: "unchecked", cause: message, isWorthRetrying: true };
+    return { kind: "unchecked", cause: capitalized(message), isWorthRetrying: true };
   }
 }
 
@@ -47,7 +47,7 @@ function meaning(shown: Shown): HTMLElement {
   return html(
     "details",
     {},
-    html("summary", {}, "What that proves"),
+    html("summary", {}, "What that proves, since this page came from the same server"),
     ...paragraphs.map((parts) => html("p", {}, ...parts)),
   );
 }
