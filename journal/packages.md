@@ -46,6 +46,8 @@ Compiling every file of the folders below the client cost 276 s of CPU. The thre
 The ranges are of three runs, in turn with `-Os`. That took 41 to 42 ms for an hour and 719 to 734 for a month, so 38 KB less would have cost a tenth to a quarter of the speed.
 A process's first `open` takes 50 to 81 ms, to unpack and compile. At 9,000 relays a verdict's first choice takes 3.5 ms, and each later choice and pick 0.5 ms.
 
+The crate, at 9,000 relays and with `curl` to a node on loopback, took a median of 26 ms for an hour, 43 ms when new, and 0.3 ms for a choice and a pick. A program with it links only the C and C++ runtimes.
+
 ## The way out
 
 | Question | Options | Chosen, and why |
