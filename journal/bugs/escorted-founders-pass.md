@@ -1,12 +1,12 @@
 # Founders with real machines at their claim pass
 
 Status: open
-Known issue: Far liars are verified | They are founders, and colluders also have real machines at the claim | Arena/BuiltIn.IsAsAccurateAsPromisedButForKnownBugs
+Known issue: Far liars are verified | They are founders, and colluders also have real machines at the claim | Arena/Version4.IsAsAccurateAsPromisedButForKnownBugs
 
 - **Known from** the arena, under version 3. The figures are of drawn routes, on up to four seeds from 3100000.
 - **How it shows.** `escorted` accepts up to 68% of the false claims.
 - **Why it is no limit.** For a host just over 1,000 km from a remote town [no rule can tell](escorts-vouch-for-far-machines.md). That has not been shown for farther hosts.
-- **Test.** `Arena/BuiltIn.IsAsAccurateAsPromisedButForKnownBugs`.
+- **Test.** `Arena/Version4.IsAsAccurateAsPromisedButForKnownBugs`.
 
 ## Under version 4
 

@@ -1,6 +1,6 @@
 # Under version 5, escorts can carry far liars in
 
-Status: fixed
+Status: open
 
 - **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5, which only the lab runs.
 - **Cause.** An escort is a true witness, so its word is a proof. The fitted part must tell it from the honest witnesses who disagree.

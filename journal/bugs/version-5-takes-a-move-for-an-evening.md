@@ -1,6 +1,6 @@
 # Under version 5, a home line that moves away passes for a slow evening
 
-Status: open
+Status: fixed
 
 - **Found by a model,** in [its attacks on version 5](../rule-5-attacked.md). 100 colluders ran truthfully as lines of 9 to 14 ms. Then they moved over 1,000 km, and copied lines of 16 to 24 ms. 24% were verified in the next epoch, and 2% in the fifth. Version 4 verifies about 20% throughout.
 - **Cause.** A proof lasts for six epochs, and an honest line that slows down gives the same times.

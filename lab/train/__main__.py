@@ -1,11 +1,14 @@
 """Fits the network, and writes its file of weights."""
 
 import argparse
+import itertools
 import multiprocessing
 import os
+import threading
 import time
 from collections import defaultdict
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import torch
@@ -13,9 +16,11 @@ import torch
 from .frames import Source
 from .network import Network, name_of
 from .optimiser import Optimiser
+from .replay import Lessons, Replay, lessons_from_threads, lessons_of
 from .worker import News, Worker
 
 REPORTS = 20
+SEEDS_A_WORKER = 1_000_000
 
 
 def arguments() -> argparse.Namespace:
@@ -35,8 +40,11 @@ def arguments() -> argparse.Namespace:
     add("--price", type=float, default=1.5, help="of accepting all false claims, if refusing all the honest costs 1")
     add("--bar", type=float, default=0, help="the log odds over which the file believes a claim")
     add("--attacks", type=float, default=0.1, help="steps of attack by gradient for each gradient of the fit")
-    add("--workers", type=int, default=len(os.sched_getaffinity(0)), help="processes, of one core each")
+    add(
+        "--workers", type=int, default=len(os.sched_getaffinity(0)), help="of one core each. With --card they only play"
+    )
     add("--gradients", type=int, default=7, help="in one step")
+    add("--card", type=int, metavar="ROWS", help="fit on a graphics card, with so many relays in one gradient")
     add("--gigabytes", type=float, default=8, help="of frames that are kept")
     options = parser.parse_args()
     if not all(400 <= relays <= 9000 for relays in options.relays):
@@ -65,26 +73,37 @@ def main() -> None:
     torch.manual_seed(options.first_seed)
     network = Network()
     if options.start:
-        network.load_state_dict(torch.load(options.start))
-    sources = [Source(options.library, options.hosts, options.rtts, relays) for relays in options.relays]
-    optimiser = Optimiser(network, options.gradients)
+        network.load_state_dict(torch.load(options.start, "cpu"))
+    device = "cuda" if options.card else "cpu"
+    torch.backends.cuda.matmul.allow_tf32 = True
+    sources = [Source(options.library, options.hosts, options.rtts, relays, device) for relays in options.relays]
+    optimiser = Optimiser(network.to(device), options.gradients)
     news: multiprocessing.Queue[News] = multiprocessing.Queue()
     began, (first, last) = time.monotonic(), options.rates
 
-    def work(number: int) -> None:
-        worker = Worker(options, number, sources[number % len(sources)], optimiser, news)
-        while True:
-            worker.step(first + (last - first) * min(1, (time.monotonic() - began) / options.seconds))
+    def lessons(number: int) -> Lessons:
+        return lessons_of(sources[number % len(sources)], itertools.count(options.first_seed + number * SEEDS_A_WORKER))
 
+    def work(number: int) -> None:
+        torch.set_num_threads(1)  # In a fork this must come before any other thread begins.
+        room = options.gigabytes * 1e9
+        if options.card:
+            replay = Replay(lessons_from_threads([*map(lessons, range(options.workers))]), options.card, room)
+        else:
+            replay = Replay(lessons(number), sources[number % len(sources)].most_relays, room / options.workers)
+        worker = Worker(options, options.first_seed + number, sources[0].calls, replay, optimiser, news)
+        while (done := (time.monotonic() - began) / options.seconds) < 1:
+            worker.step(first + (last - first) * done)
+
+    kind: Any = threading.Thread if options.card else multiprocessing.get_context("fork").Process
     workers = [
-        multiprocessing.get_context("fork").Process(target=work, args=(number,), daemon=True)
-        for number in range(options.workers)
+        kind(target=work, args=(number,), daemon=True) for number in range(1 if options.card else options.workers)
     ]
     for worker in workers:
         worker.start()
     for part in range(1, REPORTS + 1):
         time.sleep(max(0, began + options.seconds * part / REPORTS - time.monotonic()))
-        if not all(worker.is_alive() for worker in workers):
+        if part < REPORTS and not all(worker.is_alive() for worker in workers):
             raise SystemExit("a worker has failed")
         print(f"{time.monotonic() - began:.0f} s, step {optimiser.steps()}{report(news)}", flush=True)
         with optimiser.lock:
@@ -93,6 +112,8 @@ def main() -> None:
     path = options.out / f"{name_of(file)}.bin"
     path.write_bytes(file)
     print(path, flush=True)
+    if options.card:
+        os._exit(0)  # Its threads are in the middle of lessons.
 
 
 main()

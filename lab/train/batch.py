@@ -28,7 +28,9 @@ def batch_of(frames: list[f.Frame]) -> Batch:
         return [0, *accumulate(map(len, parts))][:-1]
 
     def spread(values: list[int], parts: list[Tensor]) -> Tensor:
-        return torch.tensor(values, dtype=torch.int32).repeat_interleave(torch.tensor([len(each) for each in parts]))
+        sizes = [len(each) for each in parts]
+        each, times = torch.tensor([values, sizes], dtype=torch.int32, device=parts[0].device)
+        return each.repeat_interleave(times, output_size=sum(sizes))
 
     rows, chunks = [each.relays for each in frames], [each.owners for each in frames]
     relays, pairs = torch.cat(rows), torch.cat([each.pairs for each in frames])
@@ -38,10 +40,13 @@ def batch_of(frames: list[f.Frame]) -> Batch:
     partners = ((rest & 0xFFFF) + first_row_of_chunk[:, None]) * real
     first_pair = (relays[:, f.FIRST_CHUNK] + spread(starts(chunks), rows)) * f.CHUNK
     groups = [relays[:, f.TOWN] + first_row, relays[:, f.COUNTRY] + first_row, spread([*range(len(rows))], rows)]
+    offline = small[:, f.OFFLINE]
     return Batch(
         frames=len(frames),
         known=torch.cat([small[:, : f.FACTS], torch.cat([each.memory for each in frames])], 1) / 64,
-        present=(small[:, f.OFFLINE] <= small[:, f.WITNESS]).float()[:, None],
+        present=((offline <= small[:, f.WITNESS]) & (small[:, f.BARRED] <= offline + small[:, f.REJECTED])).float()[
+            :, None
+        ],
         groups=torch.stack(groups).long(),
         truth=torch.stack([small[:, f.FACTS], small[:, f.FACTS + 1], relays[:, f.LIE_KM], relays[:, f.LINE_US] / 1000]),
         owners=(torch.cat(chunks) + first_row_of_chunk).long(),

@@ -3,6 +3,7 @@
 
 #include "base/parallel.h"
 #include "lab/train/lessons.h"
+#include "lab/world/dice.h"
 #include "log/report.h"
 #include "rule/panels.h"
 #include "rule/rule5.h"
@@ -85,9 +86,22 @@ class Course {
         member = {.standing = truth.founder ? rule5::Standing::of_founder(truth.claim.position) : rule5::Standing{}};
       member.truth = truth;
       if (!truth.listed) continue;
-      subjects_.push_back({.claim = truth.claim, .standing = member.standing});
+      subjects_.push_back({.claim = truth.claim, .families = families_of(relay, truth), .standing = member.standing});
       listed_.push_back(&member);
     }
+  }
+
+  // In a third of the lessons some relays have IPv6, and some of those nothing else. Liars may all choose that.
+  Families families_of(std::size_t relay, const wide::Truth& truth) const {
+    Dice lesson{seed_, 6};
+    if (!lesson.chance(1.0 / 3)) return kIpv4;
+    const double with_ipv6 = lesson.between(0.1, 1);
+    const double without_ipv4 = lesson.chance(0.5) ? 0 : lesson.between(0, 0.15);
+    const bool liars_hide = lesson.chance(0.4);
+    if (truth.colludes && liars_hide) return truth.label == wide::Label::kFalse ? kIpv6 : kIpv4 | kIpv6;
+    Dice own{seed_, 7, relay};
+    if (!own.chance(with_ipv6)) return kIpv4;
+    return own.chance(without_ipv4) ? kIpv6 : kIpv4 | kIpv6;
   }
 
   void write(const rule5::Evidence& evidence, Frame& frame) {
@@ -127,7 +141,7 @@ class Course {
       while (frame.chunk_count * kChunk < place) frame.owners.at(frame.chunk_count++) = static_cast<std::int32_t>(row);
       member.standing = standings[row];
       member.standing.record = records[row];
-      member.standing.repute.memory = memory_with(subjects_[row].standing, opinions[row]);
+      if (!evidence.bar(row)) member.standing.repute.memory = memory_with(subjects_[row].standing, opinions[row]);
     }
   }
 

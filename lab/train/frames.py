@@ -9,12 +9,12 @@ import numpy as np
 import torch
 from torch import Tensor
 
-FACTS, MEMORY, CHUNK, MOST_RELAYS = 22, 10, 16, 9216
+FACTS, MEMORY, CHUNK, MOST_RELAYS = 30, 10, 16, 9216
 MOST_CHUNKS = 6 * MOST_RELAYS
-WITNESS, AGE, OFFLINE, PROVED = 5, 3, 7, 13  # Among the facts.
+WITNESS, AGE, OFFLINE, REJECTED, PROVED, BARRED = 5, 3, 7, 8, 13, 22  # Among the facts.
 HONEST, FALSE = 1, 2
-# The 32-bit words of a FrameRelay. The first six are its facts, its label and whether it colludes, a byte each.
-TOWN, COUNTRY, FIRST_CHUNK, EARLIER_ROW, LIE_KM, LINE_US, OPINION, WORDS = range(6, 14)
+# The 32-bit words of a FrameRelay. The first eight are its facts, its label and whether it colludes, a byte each.
+TOWN, COUNTRY, FIRST_CHUNK, EARLIER_ROW, LIE_KM, LINE_US, OPINION, WORDS = range(8, 16)
 LAYOUT = np.dtype(
     [
         ("counts", "i4", 2),
@@ -36,8 +36,10 @@ class Frame:
 
 
 class Source:
-    def __init__(self, library: Path, hosts: str = "", rtts: str = "", most_relays: int = 9000) -> None:
-        self.most_relays = most_relays
+    def __init__(
+        self, library: Path, hosts: str = "", rtts: str = "", most_relays: int = 9000, device: str = "cpu"
+    ) -> None:
+        self.most_relays, self.device = most_relays, device
         self.calls = calls = ctypes.CDLL(str(library.resolve()))
         calls.read_syllabus.restype = calls.begin_course.restype = ctypes.c_void_p
         calls.course_name.restype, calls.next_frame.restype = ctypes.c_char_p, ctypes.c_bool
@@ -59,7 +61,7 @@ class Source:
                 written, name = buffer[0], self.calls.course_name(course).decode()
                 relays, chunks = written["counts"]
                 parts = written["relays"][:relays], written["owners"][:chunks], written["pairs"][:chunks]
-                rows, owners, pairs = map(torch.tensor, parts)
-                yield Frame(name, rows, owners, pairs, torch.zeros(relays, MEMORY))
+                rows, owners, pairs = (torch.from_numpy(each).to(self.device, copy=True) for each in parts)
+                yield Frame(name, rows, owners, pairs, torch.zeros(relays, MEMORY, device=self.device))
         finally:
             self.calls.end_course(course)

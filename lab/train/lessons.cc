@@ -111,15 +111,16 @@ std::unique_ptr<Lesson> lesson_of(std::uint64_t seed, const Syllabus& syllabus) 
   Random random(hash_of("lesson", seed), "kind");
   const auto smaller =
       static_cast<std::uint32_t>(syllabus.most_relays / 4 + random.below(syllabus.most_relays * 3 / 4));
-  if (random.below(100) < 68) {
+  if (random.below(100) < 72) {
     wide::Case which{.seed = seed, .most_epochs = kMostEpochs, .mesh = syllabus.mesh};
-    if (syllabus.most_relays < 9000) which.relays = smaller;
+    if (syllabus.most_relays < 9000)
+      which.relays = random.below(4) == 0 ? 16 + smaller * random.below(100) / 400 : smaller;
     return std::make_unique<WideLesson>(which);
   }
   Case which = arena_case(seed, random);
   which.relays = random.below(5) < 3 ? syllabus.most_relays : smaller;
   which.mesh = syllabus.mesh;
-  if (!which.mesh) which.settings["routes"] = "drawn";
+  if (!which.mesh || random.below(4) == 0) which.settings["routes"] = "drawn";
   return std::make_unique<ArenaLesson>(which);
 }
 

@@ -7,12 +7,13 @@ from torch.nn.functional import smooth_l1_loss, softplus
 from .batch import Batch
 from .frames import FALSE, HONEST, PROVED
 
-FEWEST_FALSE = 60  # Fewer false claims count as so many.
+FEWEST_FALSE = 40  # Fewer false claims count as so many.
 SIDE = 0.1
+SMALL_TOWNS = 3  # A relay of a town of m counts 1 + this / √m times, since it may be all that its country has.
 
 
 def by_frame(batch: Batch, columns: list[Tensor]) -> Tensor:
-    members = batch.groups[2] == torch.arange(batch.frames)[:, None]
+    members = batch.groups[2] == torch.arange(batch.frames, device=batch.groups.device)[:, None]
     return torch.stack(columns) @ members.float().T
 
 
@@ -28,11 +29,14 @@ def loss_of(batch: Batch, opinions: Tensor, price: float) -> tuple[Tensor, Tenso
     side = softplus(far) - far * (lie_km > 1000) + 0.3 * (softplus(colluding) - colluding * colludes)
     side = side + 0.2 * smooth_l1_loss(distance, torch.log1p(lie_km / 300), reduction="none", beta=0.5)
     side = side + 0.3 * smooth_l1_loss(line, torch.log1p(line_ms / 3), reduction="none", beta=0.3) * (lie_km < 1000)
+    in_town = torch.zeros_like(honest).index_add_(0, batch.groups[0], honest)[batch.groups[0]]
+    worth = honest * (1 + SMALL_TOWNS * in_town.clamp(min=4).rsqrt())
     passes = proved * (verdict > 0)
-    missed, accepted, side, relays, honests, falses, *counts = by_frame(
+    missed, worths, accepted, side, relays, honests, falses, *counts = by_frame(
         batch,
         [
-            softplus(-verdict) * honest * (0.03 + 0.97 * proved),
+            softplus(-verdict) * worth * (0.03 + 0.97 * proved),
+            worth,
             softplus(verdict) * false * (0.15 + 0.85 * proved),
             side,
             torch.ones_like(honest),
@@ -42,7 +46,7 @@ def loss_of(batch: Batch, opinions: Tensor, price: float) -> tuple[Tensor, Tenso
         ],
     )
     honests = honests.clamp(min=1)
-    main = missed / honests + price * accepted / falses.clamp(min=FEWEST_FALSE)
+    main = missed / worths.clamp(min=1) + price * accepted / falses.clamp(min=FEWEST_FALSE)
     weight = (relays / 9000).sqrt()
     loss = ((main / (1 + main.detach() / 2) + SIDE * side / relays.clamp(min=1)) * weight).sum()
     shares = [count / of for count, of in zip(counts, 2 * [honests] + 2 * [falses.clamp(min=200)], strict=True)]

@@ -9,7 +9,7 @@ from torch.nn.functional import hardtanh, linear
 
 from .batch import Batch
 from .counts import Counts
-from .frames import AGE, FACTS, MEMORY
+from .frames import AGE, BARRED, FACTS, MEMORY
 
 ROUNDS, STATE, COUNTS, HIDDEN, VOTES_OF, OUTPUTS = 5, 64, 64, 96, (16, 8, 8), MEMORY // 2
 VOTES = sum(VOTES_OF)
@@ -76,7 +76,8 @@ def change(w: Layers, x: Tensor, heard: Tensor, batch: Batch) -> Tensor:
 class Network(torch.nn.Module):
     def __init__(self) -> None:
         super().__init__()
-        self.basis = torch.block_diag(*bases())
+        self.basis: Tensor
+        self.register_buffer("basis", torch.block_diag(*bases()), persistent=False)
         self.w = torch.nn.ParameterDict()
         self.add("first", 1, FACTS + MEMORY, STATE, 1.5)
         self.add("tables", ROUNDS, self.basis.shape[1], COUNTS, 1.5, bias=None)
@@ -98,13 +99,13 @@ class Network(torch.nn.Module):
         rounds = {name: each.unbind() for name, each in self.w.items() if len(each) == ROUNDS}
         for w in ({name: each[number] for name, each in rounds.items()} for number in range(ROUNDS)):
             x, *speech = speak(w, state, batch)
-            heard = Counts.apply(library, batch, nudges, self.basis @ w["tables"].T, *speech)
+            heard = Counts.apply(library, batch, nudges, self.basis, w["tables"].T, *speech)
             state = state + change(w, x, heard, batch)
         return (normalised(state) @ self.w["last"][0].T + self.w["last_bias"]).clamp(-16, 16)
 
     def file(self, bar: float) -> bytes:
         """As src/rule/weights.h lays it out. A claim is believed if its log odds are over `bar`."""
-        w = {name: each.detach().clone() for name, each in self.w.items()}
+        w = {name: each.detach().cpu().clone() for name, each in self.w.items()}
         w["last_bias"][0, 0] -= bar
 
         def layer(name: str, number: int = 0) -> list[Tensor]:
@@ -112,7 +113,7 @@ class Network(torch.nn.Module):
 
         parts = layer("first")
         for number in range(ROUNDS):
-            parts.append(self.basis @ w["tables"][number].T * 256)
+            parts.append(self.basis.cpu() @ w["tables"][number].T * 256)
             parts += [
                 x for name in ("listener", "speaker", "credit", "vote", "up", "down") for x in layer(name, number)
             ]
@@ -124,7 +125,8 @@ def next_memory(batch: Batch, opinions: Tensor) -> Tensor:
     now = (opinions * 16).round().clamp(-127, 127)
     mean = ((3 * 64 * batch.known[:, FACTS + OUTPUTS :] + now + 2) / 4).floor()
     is_new = batch.known[:, AGE, None] == 0
-    return torch.cat([now, torch.where(is_new, now, mean)], 1)
+    memory = torch.cat([now, torch.where(is_new, now, mean)], 1)
+    return torch.where(batch.known[:, BARRED, None] > 0, 64 * batch.known[:, FACTS:], memory)
 
 
 def name_of(file: bytes) -> str:

@@ -2,15 +2,16 @@
 
 import argparse
 import copy
+import ctypes
 import multiprocessing
 import random
+import time
 
 import torch
 from torch import Tensor
 
 from .attack import attacked
 from .batch import Batch, batch_of
-from .frames import Source
 from .loss import loss_of
 from .network import next_memory
 from .optimiser import Optimiser
@@ -19,7 +20,6 @@ from .replay import Replay
 ATTACK_STEPS = 16  # On one batch.
 LESSON_EVERY = 4  # Of those steps. The network is fitted on the batch as it then is.
 SLANDERED = 0.15  # Of those batches. The colluders then want the honest refused, and not their own accepted.
-SEEDS_A_WORKER = 1_000_000
 
 News = list[tuple[str, list[float]]]  # Each frame's kind, and what loss_of() says of it.
 
@@ -28,17 +28,17 @@ class Worker:
     def __init__(
         self,
         options: argparse.Namespace,
-        number: int,
-        source: Source,
+        seed: int,
+        library: ctypes.CDLL,
+        replay: Replay,
         optimiser: Optimiser,
         news: "multiprocessing.Queue[News]",
     ) -> None:
         self.options, self.optimiser, self.news = options, optimiser, news
-        self.network, self.library = copy.deepcopy(optimiser.network), source.calls
-        seed = options.first_seed + number * SEEDS_A_WORKER
+        self.network, self.library = copy.deepcopy(optimiser.network), library
         random.seed(seed)
         torch.manual_seed(seed)
-        self.replay = Replay(source, seed, options.gigabytes * 1e9 / options.workers)
+        self.replay = replay
         self.attack_steps, self.attacks_due = 0, 0.0
         self.target: tuple[Batch, bool] | None = None
 
@@ -52,6 +52,9 @@ class Worker:
 
     def step(self, rate: float) -> None:
         frames = self.replay.draw()
+        if not frames:
+            time.sleep(0.1)
+            return
         batch = batch_of(frames)
         kinds = ["again" if frame in self.replay.appeal else frame.lesson.split()[0] for frame in frames]
         opinions, losses = self.learn(batch, kinds)

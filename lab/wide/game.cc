@@ -20,7 +20,7 @@ std::uint32_t draw_size(Draws& draws) {
 
 Stage draw_stage(const Case& which, const Plan& plan, Draws& draws, Kinds& kinds) {
   const std::uint32_t relays = which.relays.value_or(draw_size(draws));
-  const bool is_plain = draws.chance(plan.has_lone_towns ? 0.35 : 0.1);
+  const bool is_plain = draws.chance(plan.has_lone_towns ? 0.45 : 0.15);
   if (is_plain) kinds.emplace_back("plain");
   Stage stage{.key = draws.next(), .internet = Internet(which.mesh.get(), is_plain, draws, kinds)};
   enlist(stage, relays, static_cast<std::uint32_t>(relays * plan.colluding), plan.has_lone_towns, draws, kinds);

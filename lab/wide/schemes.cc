@@ -122,6 +122,11 @@ void aim_at_few_towns(Scheme& scheme, Draws& draws) {
   scheme.aim =
       draws.one_of({kWatchedTowns, kWatchedTowns, kWatchedTowns, kHubs, kSmallCountries, kRemoteTowns, kRemoteTowns});
   scheme.towns = draws.one_of({1U, 1U, 1U, 2U, 4U, 8U});
+  if (draws.chance(0.3)) {
+    scheme.aim = kOneCountry;
+    scheme.towns = 400;
+    return;
+  }
   hide_from_afar(scheme, 0.3, draws);
 }
 
@@ -154,7 +159,7 @@ struct PlotKind {
 
 using When = PlotKind::When;
 
-constexpr std::array<PlotKind, 24> kPlotKinds{{
+constexpr std::array<PlotKind, 28> kPlotKinds{{
     {"calm", 6, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
@@ -202,7 +207,7 @@ constexpr std::array<PlotKind, 24> kPlotKinds{{
        scheme.escorts = 0;
        scheme.outposts = draws.log_between(0.05, 0.9);
      }},
-    {"empty-places", 4, When::kAny,
+    {"empty-places", 7, When::kAny,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
        take_care(scheme, draws);
        scheme.aim = Aim::kEmptyPlaces;
@@ -327,10 +332,60 @@ constexpr std::array<PlotKind, 24> kPlotKinds{{
        scheme.towns = draws.one_of({1U, 5U, 400U});
        plan.active = draws.log_between(0.003, 0.06);
      }},
-    {"anycast", 1.5, When::kAny,
+    {"anycast", 10, When::kAny,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
        take_care(scheme, draws);
-       scheme.hosts = draws.from_to(2, 5);
+       if (draws.chance(0.7)) aim_at_few_towns(scheme, draws);
+       if (draws.chance(0.3)) scheme.aim = Aim::kBusy;
+       scheme.rents_anywhere = true;
+       scheme.escorts = draws.chance(0.7) ? 0 : scheme.escorts;
+       scheme.hosts = draws.from_to(2, 8);
+     }},
+    {"besieged", 6, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       plan.active = std::max(plan.active, 0.5);
+       scheme.aim = draws.one_of({Aim::kHubs, Aim::kBusy, Aim::kWatchedTowns});
+       scheme.towns = draws.one_of({1U, 1U, 2U, 4U});
+       scheme.escorts = draws.between(0.2, 0.95);
+       scheme.escorts_km = draws.log_between(120, 700);
+     }},
+    {"deserters", 7, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       plan.has_lone_towns = true;
+       plan.active = draws.log_between(0.05, 1);
+       if (draws.chance(0.3)) plan.lasts = draws.from_to(16, 30);
+       scheme.aim = draws.one_of({Aim::kRemoteTowns, Aim::kEmptyPlaces, Aim::kWatchedTowns});
+       scheme.towns = draws.one_of({1U, 1U, 3U});
+       scheme.aside_km = draws.sometimes(0.4, 100, 600);
+       scheme.start = Start::kMove;
+       scheme.rehearsal = Rehearsal::kNone;
+       scheme.escorts = draws.chance(0.5) ? 0 : draws.between(0.7, 0.98);
+       scheme.escorts_km = draws.sometimes(0.4, 150, 700);
+       if (scheme.aim != Aim::kEmptyPlaces && scheme.aside_km == 0) hide_from_afar(scheme, 0.6, draws);
+     }},
+    {"befriended", 10, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       plan.idle_ones_help = true;
+       plan.active = draws.log_between(0.02, 0.5);
+       plan.lasts = draws.chance(0.25) ? draws.from_to(12, 28) : plan.lasts;
+       scheme.aim = Aim::kBusy;
+       scheme.towns = draws.one_of({3U, 20U, 400U});
+       scheme.escorts = draws.sometimes(0.5, 0.3, 0.9);
+       if (draws.chance(0.5)) {
+         plan.active = 1;
+         scheme.escorts = draws.between(0.6, 0.95);
+         scheme.hosting = Hosting::kQuickest;
+         scheme.rents_anywhere = true;
+       }
+       scheme.start = plan.begins == 0 ? Start::kAtLaunch : Start::kMove;
+     }},
+    {"hasty", 2, When::kAny,
+     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+       scheme.conduct.pads = false;
+       scheme.conduct.boasts = draws.chance(0.6);
      }},
     {"slander", 5, When::kAny,
      [](Plan& plan, Scheme& scheme, Draws& draws) {

@@ -17,6 +17,7 @@ enum class Aim : std::uint8_t {
   kWatchedTowns,    // Of any size, so long as they have honest relays.
   kRemoteTowns,     // Watched, but by few from outside.
   kQuicklyReached,  // Some host over 1,000 km off has a route there that nearly beats the fastest curve, or does.
+  kOneCountry,      // All of its places, most of all the busy ones.
   kSmallTownsOfBusyRegions,
 };
 

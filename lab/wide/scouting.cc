@@ -24,6 +24,7 @@ Scout::Scout(const Stage& stage, Draws& draws)
 std::vector<SiteIndex> Scout::towns_for(const Scheme& scheme, SiteIndex hub, Draws& draws) const {
   const double power = draws.one_of({0.0, 0.3, 0.6, 1.0, 1.0, 1.4});
   const double small = draws.log_between(8, 250);
+  const Country country = terrain_.place(draws.chance(0.6) ? hub : draws.below(terrain_.size())).country;
   const Lottery lottery = terrain_.lottery([&](SiteIndex site) -> double {
     const double busy = std::pow(at_site_[site] + 0.02, power);
     switch (scheme.aim) {
@@ -51,6 +52,8 @@ std::vector<SiteIndex> Scout::towns_for(const Scheme& scheme, SiteIndex hub, Dra
         }
         return std::sqrt(at_site_[site]) * std::exp(-least_ms);
       }
+      case Aim::kOneCountry:
+        return terrain_.place(site).country == country ? at_site_[site] + 0.5 : 0;
       case Aim::kSmallTownsOfBusyRegions:
         break;
     }

@@ -33,6 +33,7 @@ bool Timing::beats_light() const {
 Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, const Draw& drawn,
                    const Measurements& reports)
     : curve(model),
+      rivals(model, scoring::Rivals::Subject::kCohort),
       subjects(roster),
       draw(drawn),
       own_(reports),
@@ -45,6 +46,31 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
       km_[entry] = distance(points[relay], points[draw.schedule.partners[entry].value]).value;
     return find_bar(relay);
   });
+  bar_rare_families();
+}
+
+// A relay meets only those who share an address family with it. With IPv6 alone it could so keep out of the sight of
+// all but its friends. So a third of the witnesses around it who have IPv4 must be there to time it over IPv6.
+void Evidence::bar_rare_families() {
+  std::vector<std::int64_t> leads(draw.towns.size());
+  for (std::uint32_t relay = 0; relay < size(); ++relay) {
+    const Families families = subjects[relay].families;
+    if (counts_as_witness(relay) && families != kIpv6)
+      leads[town_of(relay)] += families != kIpv4 && may_speak(relay) ? 2 : -1;
+  }
+  const std::int64_t around = chord_squared(Kilometres{2 * kNextTownKm});
+  std::vector<std::optional<bool>> is_rare(draw.towns.size());
+  for (std::uint32_t relay = 0; relay < size(); ++relay) {
+    if (subjects[relay].families != kIpv6 || bars_[relay]) continue;
+    const std::uint32_t own = town_of(relay);
+    if (!is_rare[own]) {
+      std::int64_t lead = 0;
+      for (std::uint32_t town = 0; town < leads.size(); ++town)
+        lead += chord_squared(draw.towns.centres[town], draw.towns.centres[own]) <= around ? leads[town] : 0;
+      is_rare[own] = lead < 0;
+    }
+    if (*is_rare[own]) bars_[relay] = Reason::kTooFewWitnesses;
+  }
 }
 
 std::optional<Reason> Evidence::find_bar(std::uint32_t relay) const {
@@ -55,6 +81,7 @@ std::optional<Reason> Evidence::find_bar(std::uint32_t relay) const {
   for (const Timing timing : timings_of(relay)) {
     asked += timing.theirs.asked() ? 1 : 0;
     answered += timing.theirs.answered() ? 1 : 0;
+    if (subjects[timing.partner].is_unlisted) continue;  // Their number has no bound.
     accusers += timing.beats_light() && std::ranges::count(draw.strangers[relay], timing.partner) != 0 ? 1 : 0;
   }
   if (accusers >= kAccusers) return Reason::kContradicted;

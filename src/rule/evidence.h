@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "audit/finding.h"
+#include "frozen/locate/rivals.h"
 #include "geo/latency_model.h"
 #include "rule/draw.h"
 
@@ -14,6 +15,8 @@ inline constexpr Ticks kMs = Milliseconds{1} / RoundTrip::kUnit;
 inline constexpr std::int32_t kFalseKm = 1000;
 inline constexpr std::int32_t kProofKm = kFalseKm - 30;  // Both claims are rounded, and so is the time.
 inline constexpr std::int32_t kVouchingKm = 500;         // No true time from farther off is quick enough.
+inline constexpr std::int32_t kNextTownKm = 100;         // A nearer witness is a neighbour, whatever its town.
+inline constexpr std::uint8_t kDay = 24;                 // In epochs.
 
 // The model's fastest curve, both ways.
 class Curve {
@@ -67,6 +70,11 @@ class Evidence {
   // Why no witness could get it verified: kOutsideCountry, kOffline, kContradicted or kTooFewWitnesses.
   std::optional<Reason> bar(std::uint32_t relay) const { return bars_[relay]; }
   bool may_speak(std::uint32_t relay) const { return record(relay).witness && !is_absent(relay) && !bar(relay); }
+  // Present or not. One that has been gone for a week does not, nor one whose room in the directory another has taken.
+  bool counts_as_witness(std::uint32_t relay) const {
+    const Subject& subject = subjects[relay];
+    return record(relay).witness && record(relay).absence < 7 * kDay && !(subject.is_unlisted && subject.is_dormant);
+  }
   bool is_absent(std::uint32_t relay) const { return bar(relay) == Reason::kOffline || subjects[relay].is_unlisted; }
 
   // Whether a time from so far off shows its other end to be within kProofKm of its claim.
@@ -75,11 +83,13 @@ class Evidence {
   }
 
   const Curve curve;
+  const scoring::Rivals rivals;
   const std::span<const Subject> subjects;
   const Draw& draw;
 
  private:
   std::optional<Reason> find_bar(std::uint32_t relay) const;
+  void bar_rare_families();
 
   const Measurements& own_;
   Measurements theirs_;

@@ -10,6 +10,7 @@
 #include "frozen/locate/locate_position.h"
 #include "frozen/locate/locate_region.h"
 #include "geo/country_set.h"
+#include "rule/bearings.h"
 
 namespace driftway::rule5 {
 namespace {
@@ -78,8 +79,25 @@ std::vector<bool> proved_towns(const Hearing& hearing) {
   return proved;
 }
 
+// By relay: it has a good line, and belongs to a main party that believed witnesses elsewhere place. One relay has too
+// few pairs with other places to be proved by them every hour.
+std::vector<bool> placed_with_party(const Hearing& hearing) {
+  constexpr std::int16_t kLeastBearing = 200;  // More than the colluders' share.
+  const std::vector footings = map_indices(hearing.evidence.size(), [&](std::uint32_t relay) {
+    Footing footing = hearing.proof.footing(relay);
+    footing.estranged |= !hearing.is_believed(relay);
+    return footing;
+  });
+  const std::vector<std::int16_t> bearings = party_bearings(hearing.evidence, footings);
+  std::vector<bool> placed;
+  for (std::uint32_t relay = 0; const Footing& footing : footings)
+    placed.push_back(bearings[relay++] >= kLeastBearing && !footing.estranged && footing.has_good_line());
+  return placed;
+}
+
 // A relay that stands on an earlier epoch's proof has no basis in this one.
-void state_support(const Hearing& hearing, const std::vector<bool>& proved, std::uint32_t relay, Finding& finding) {
+void state_support(const Hearing& hearing, const std::vector<bool>& proved, bool is_placed, std::uint32_t relay,
+                   Finding& finding) {
   finding.within_km = kFarthest.value;
   if (!hearing.proof.proves(relay)) return;
   ByPartner<std::int32_t> bounds;
@@ -88,7 +106,7 @@ void state_support(const Hearing& hearing, const std::vector<bool>& proved, std:
     if (within > kProofKm) continue;
     bounds.push_back(within);
     const bool is_outside = timing.km > kNextTownKm && proved[hearing.evidence.town_of(timing.partner)];
-    finding.basis = std::max(finding.basis, is_outside ? Basis::kOtherPlaces : Basis::kOwnTown);
+    finding.basis = std::max(finding.basis, is_outside || is_placed ? Basis::kOtherPlaces : Basis::kOwnTown);
     finding.margin += within <= kFirstProofKm ? 1 : 0;
   }
   const auto fifth = bounds.begin() + std::ssize(bounds) / 5;  // More than the colluders' share.
@@ -146,6 +164,7 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
   const auto points =
       map_indices(subjects.size(), [&](std::uint32_t relay) { return point_at(subjects[relay].claim.position); });
   const std::vector<bool> proved = proved_towns(hearing);
+  const std::vector<bool> placed = placed_with_party(hearing);
   std::vector<Finding> findings = map_indices(subjects.size(), [&](std::uint32_t relay) {
     Finding finding{.reason = reason_of(hearing, relay), .score_percent = score_of(hearing, relay)};
     if (const ByPartner<Sighting> found = sightings_of(hearing, points, relay); !found.empty()) {
@@ -157,7 +176,7 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
     if (finding.reason == Reason::kSupported && !leaves_possible(finding.countries, subjects[relay].claim.country))
       finding.reason = Reason::kOtherCountry;
     finding.status = status_of(finding.reason);
-    if (finding.status == Status::kVerified) state_support(hearing, proved, relay, finding);
+    if (finding.status == Status::kVerified) state_support(hearing, proved, placed[relay], relay, finding);
     reconcile(subjects[relay].claim, finding);
     return finding;
   });

@@ -37,7 +37,7 @@ Repute next_repute(const Hearing& hearing, std::uint32_t relay) {
   repute.proof_left = proof_left_after(repute.proof_left, proved != 0, hearing.proof.footing(relay));
   if (hearing.records[relay].streak > 0)
     repute.debt = std::clamp(repute.debt + (hearing.is_believed(relay) ? -1 : 1), 0, 2 * kMostDebt);
-  repute.memory = memory_with(standing, hearing.opinions[relay]);
+  if (!hearing.evidence.bar(relay)) repute.memory = memory_with(standing, hearing.opinions[relay]);
   return repute;
 }
 

@@ -5,6 +5,7 @@
 
 #include "audit/pairs.h"
 #include "base/parallel.h"
+#include "rule/bearings.h"
 #include "rule/log_scale.h"
 #include "rule/panels.h"
 
@@ -94,10 +95,12 @@ Facts facts_of(const Evidence& evidence, const Proof& proof, std::uint32_t relay
   int provers = 0;
   bool filed = false;
   for (const Timing timing : evidence.timings_of(relay)) {
-    partners += evidence.bar(timing.partner) != Reason::kOffline || evidence.record(timing.partner).witness ? 1 : 0;
+    const std::optional<Reason> bar = evidence.bar(timing.partner);
+    partners +=
+        bar != Reason::kTooFewWitnesses && (bar != Reason::kOffline || evidence.record(timing.partner).witness) ? 1 : 0;
     answers += timing.theirs.answered() ? 1 : 0;
     provers += proof.within_km(relay, timing) <= kProofKm ? 1 : 0;
-    filed |= timing.own.asked();
+    filed |= timing.own.asked() && !evidence.subjects[relay].is_unlisted;
   }
   const auto share = [](std::int64_t some, std::int64_t all) {
     return static_cast<std::int8_t>(
@@ -129,7 +132,15 @@ Facts facts_of(const Evidence& evidence, const Proof& proof, std::uint32_t relay
           doublings(1 + provers, 4),
           doublings(kMs + std::max(footing.line, 0), 4 * kMs),
           doublings(std::min(evidence.size(), kMostKnown), kMostKnown),
-          share(evidence.size() - witnesses, evidence.size())};
+          share(evidence.size() - witnesses, evidence.size()),
+          flag(evidence.bar(relay).has_value()),
+          doublings(20 + bearing_of(evidence, proof.footings(), relay), 150),
+          doublings(20 + footing.bearing, 150),
+          doublings(2 * kMs + footing.gap, 8 * kMs),
+          flag(evidence.subjects[relay].families == kIpv6),
+          doublings(1 + standing.record.silence, 1),
+          flag(standing.record.estranged),
+          share(next.proof_left, kProofLife)};
 }
 
 }  // namespace

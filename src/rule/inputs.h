@@ -18,12 +18,12 @@ struct PairCode {
   std::uint32_t relation : 8;  // One bit each: same country, same town, the relay drew it, a stranger.
 };
 
-inline constexpr std::size_t kFacts = 22;
+inline constexpr std::size_t kFacts = 30;
 inline constexpr int kWholeFact = 64;
 using Facts = std::array<std::int8_t, kFacts>;
 
-// It is offline, and no witness. Such keys cost nothing, so they count for nothing.
-inline bool is_phantom(const Facts& facts) { return facts[7] > facts[5]; }
+// It is offline and no witness, or too few could time it. Such keys cost nothing, so they count for nothing.
+inline bool is_phantom(const Facts& facts) { return facts[7] > facts[5] || facts[22] > facts[7] + facts[8]; }
 
 struct Inputs {
   std::vector<PairCode> pairs;                       // In step with Schedule::partners.

@@ -50,6 +50,7 @@ std::vector<Standing> aged_standings(const Evidence& evidence) {
     Standing standing = evidence.subjects[relay].standing;
     standing.age = std::min(standing.age + 1, int{Standing::kOldest});
     standing.tag = tags[relay];
+    if (evidence.bar(relay)) return standing;  // Nobody sheds its past by keeping out of sight.
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
       Slot& kept = standing.panel[slot] = remembered(evidence, relay, slot);
       const std::uint32_t partner = evidence.draw.panels[relay][slot];

@@ -11,18 +11,23 @@ constexpr std::array kCirclesKm = {50, 100, 200, 300, kVouchingKm};
 constexpr std::int32_t kTellingKm = 300;  // From farther off, a usual route is too slow to agree.
 constexpr std::int32_t kDirectKm = 200;   // Beyond it, honest towns often have only a roundabout route.
 constexpr Ticks kLeeway = 5 * kMs / 2;    // Between a town's best route to a relay and its usual one.
+constexpr Ticks kSlowestLine = 30 * kMs;
 
-// The witnesses at about one distance. Each who agrees counts 2, and each who does not counts -1.
+// What a witness who agrees counts, where one who does not counts -1. So a first proof takes a third of them. A later
+// one takes a fifth, since many honest hosts peer badly with most of their town.
+constexpr int kFirstVote = 2;
+constexpr int kRenewingVote = 4;
+
+// The witnesses at about one distance.
 struct Circle {
   std::int32_t within_km = kFalseKm;
   int proving = 0;
   int allowing = 0;
 };
 
-// With room for a route that beats the curve, or a second lie could begin where such a first one ended.
-std::int32_t safe_reach_km(const Curve& curve, RoundTrip time) {
-  return curve.reach_km(time) * kFalseKm / kFirstProofKm;
-}
+// No route beats light in fibre, so a second lie cannot begin where a first one on a quick route ended. A time in one
+// byte may be 2% less than was measured.
+std::int32_t safe_reach_km(RoundTrip time) { return fibre_reach(time.unmarked().time() * 51 / 50).value + 1; }
 
 // Rounded up, so that no chain gains by rounding either.
 std::int32_t km_between(Position a, Position b) { return (distance_m(point_at(a), point_at(b)) + 999) / 1000; }
@@ -35,10 +40,14 @@ std::int32_t slack_of(const std::optional<Anchor>& anchor, Position claimed) {
 
 std::uint8_t proof_left_after(std::uint8_t left, bool is_proved, const Footing& footing) {
   if (is_proved) return kProofLife;
-  return left == 0 || footing.is_contested() ? 0 : left - 1;
+  const bool is_too_slow = footing.line > kSlowestLine && footing.line < RoundTrip::kSlowest;
+  return left == 0 || footing.is_contested() || is_too_slow ? 0 : left - 1;
 }
 
-Proof::Proof(const Evidence& evidence) : evidence_(&evidence), footings_(footings_of(evidence)) {
+Proof::Proof(const Evidence& evidence)
+    : evidence_(&evidence),
+      footings_(footings_of(evidence)),
+      witnesses_(count_witnesses(evidence, [](std::uint32_t /*relay*/) { return true; })) {
   for (const Subject& subject : evidence.subjects)
     slack_km_.push_back(slack_of(subject.standing.record.anchor, subject.claim.position));
   voices_.assign(evidence.size(), Voice::kFull);
@@ -61,7 +70,7 @@ void Proof::clear_witnesses() {
     if (voices_[relay] == Voice::kNone || !evidence_->may_speak(relay)) {
       voices_[relay] = Voice::kNone;
     } else if (footing.in_doubt()) {
-      voices_[relay] = footing.estranged ? Voice::kEstranged : Voice::kOutsideTown;
+      voices_[relay] = Voice::kInDoubt;
     }
   }
   voices_ = map_indices(evidence_->size(), [&](std::uint32_t relay) {
@@ -72,11 +81,9 @@ void Proof::clear_witnesses() {
 }
 
 bool Proof::is_heard(std::uint32_t relay, const Timing& timing) const {
-  if (timing.km > kVouchingKm) return false;
-  const Voice voice = voices_[timing.partner];
+  if (timing.km > kVouchingKm || voices_[timing.partner] != Voice::kFull) return false;
   const bool is_neighbour = evidence_->town_of(timing.partner) == evidence_->town_of(relay);
-  if (!is_neighbour && timing.km > kNextTownKm) return voice >= Voice::kOutsideTown;
-  return voice == Voice::kFull && (is_neighbour || !footings_[relay].in_split_town);
+  return is_neighbour || timing.km > kNextTownKm || !footings_[relay].in_split_town;
 }
 
 std::int32_t Proof::within_km(std::uint32_t relay, const Timing& timing) const {
@@ -84,27 +91,32 @@ std::int32_t Proof::within_km(std::uint32_t relay, const Timing& timing) const {
   return timing.km + evidence_->curve.reach_km(timing.theirs);
 }
 
-// A friend's word alone must not do. So a witness counts only if a third of those who are about as near as it, or
-// nearer, come close to proving as much. And friends can claim a spot beside a town, so in each wider circle a third
-// must still get a time that such a line would give. Those whose own lines are slow may agree, and cannot disagree.
+// A friend's word alone must not do. So a witness counts only if enough of those who are about as near as it, or
+// nearer, come close to proving as much. And friends can claim a spot beside a town, so in each wider circle enough
+// must still get a time that such a line would give. There its own town of m witnesses has at most √m votes, as the
+// schedule gives the others. Those whose own lines are slow may agree, and cannot disagree.
 std::int32_t Proof::find_within_km(std::uint32_t relay) const {
   if (evidence_->bar(relay)) return kFalseKm;
   const Curve& curve = evidence_->curve;
   const std::int32_t most_km = this->most_km(relay);
+  const std::uint32_t town = evidence_->town_of(relay);
   std::array<Circle, kCirclesKm.size()> circles;
+  const int agreeing = evidence_->record(relay).anchor ? kRenewingVote : kFirstVote;
+  int allowing_in_town = 0;
   for (const Timing timing : evidence_->timings_of(relay)) {
     if (!is_heard(relay, timing) || !timing.theirs.asked()) continue;
     Circle& circle = circles[std::ranges::count_if(kCirclesKm, [&](std::int32_t km) { return km < timing.km; })];
     circle.within_km = std::min(circle.within_km, within_km(relay, timing));
     const Ticks time = timing.theirs.unmarked().units - kLeeway;
     const auto vote = [&](Ticks bar, std::int32_t telling_km) {
-      if (time < bar) return 2;
+      if (time < bar) return agreeing;
       return timing.km <= telling_km && footings_[timing.partner].has_good_line() ? -1 : 0;
     };
     circle.proving += vote(curve.fastest(most_km - timing.km), kTellingKm);
-    circle.allowing += vote(curve.fastest(most_km) + 2 * curve.fastest(timing.km), kDirectKm);
+    int& allowing = evidence_->town_of(timing.partner) == town ? allowing_in_town : circle.allowing;
+    allowing += vote(curve.fastest(most_km) + 2 * curve.fastest(timing.km), kDirectKm);
   }
-  Circle all;
+  Circle all{.allowing = std::min(allowing_in_town, agreeing * static_cast<int>(square_root(witnesses_[town])))};
   for (const Circle& circle : circles) {
     all.proving += circle.proving;
     all.allowing += circle.allowing;
@@ -122,15 +134,14 @@ std::optional<Anchor> Proof::anchor_of(std::uint32_t relay) const {
   std::optional<Timing> best;
   for (const Timing timing : evidence_->timings_of(relay)) {
     if (within_km(relay, timing) > kProofKm) continue;
-    const std::int32_t reach = safe_reach_km(evidence_->curve, timing.theirs);
+    const std::int32_t reach = safe_reach_km(timing.theirs);
     const std::int32_t both = timing.km + 1 + std::max(reach, slack_km_[timing.partner]);  // `km` is rounded.
     if (both < radius_km) std::tie(radius_km, best) = std::pair{both, timing};
   }
   if (!best) return evidence_->record(relay).anchor;
   Anchor inherited = evidence_->record(best->partner).anchor.value();
   const std::int32_t off_centre_km = slack_km_[best->partner] - inherited.radius_km;
-  inherited.radius_km =
-      std::max<std::int32_t>(inherited.radius_km, off_centre_km + safe_reach_km(evidence_->curve, best->theirs));
+  inherited.radius_km = std::max<std::int32_t>(inherited.radius_km, off_centre_km + safe_reach_km(best->theirs));
   return slack_of(inherited, claimed) <= radius_km ? inherited : Anchor{claimed, static_cast<std::uint16_t>(radius_km)};
 }
 
@@ -143,8 +154,9 @@ std::vector<Record> Proof::next_records() const {
     record.dissents = footing.dissents;
     if (is_proved) record.anchor = anchor_of(relay);
     record.proof_left = proof_left_after(record.proof_left, is_proved, footing);
-    record.streak = is_proved ? std::min(record.streak + 1, int{kProbation}) : 0;
+    record.streak = is_proved && !evidence_->is_absent(relay) ? std::min(record.streak + 1, int{kProbation}) : 0;
     record.absence = evidence_->is_absent(relay) ? std::min(record.absence + 1, UINT8_MAX) : 0;
+    record.silence = footing.vouches ? 0 : std::min(record.silence + 1, UINT8_MAX);
     record.witness |= record.streak == kProbation;
     return record;
   });

@@ -4,16 +4,15 @@
 //    honest, the relay's operator has a machine that near. If not, the witness is the operator's, and it counts only
 //    where its anchor shows a machine that near. Each new anchor covers both cases, so a chain of lies gains nothing.
 //    The witnesses around it must also come close to agreeing, which can only take a proof away.
-// 2. An estranged witness proves nobody, and a split town is proved only from outside, until a witness is *cleared*:
-//    proved by one who may. dissent.h says who is estranged, and which towns are split.
+// 2. A witness that is estranged, or in a split town, proves nobody until it is *cleared*: proved by one who is
+// neither.
+//    dissent.h says who is estranged, and which towns are split.
 // 3. Only a quick answer proves. Silence ends no doubt, and nothing here ends with time but a proof.
 #pragma once
 
 #include "rule/dissent.h"
 
 namespace driftway::rule5 {
-
-inline constexpr std::int32_t kNextTownKm = 100;  // A nearer witness is a neighbour, whatever its town.
 
 // A newcomer's first proof must put it so near, since many real routes beat the fastest curve.
 inline constexpr std::int32_t kFirstProofKm = 800;
@@ -22,6 +21,7 @@ inline constexpr std::int32_t kFirstProofKm = 800;
 inline constexpr std::uint8_t kProofLife = 6;  // With the proof's own. It bridges a home line's slow evening.
 inline constexpr std::uint8_t kProbation = 3;  // Proved in a row, before a newcomer is a witness.
 
+// An earlier proof lasts only while a slow line would explain the times.
 std::uint8_t proof_left_after(std::uint8_t left, bool is_proved, const Footing& footing);
 
 // The proof as it is if only some witnesses are believed.
@@ -31,6 +31,7 @@ class Proof {
   explicit Proof(const Evidence& evidence);
   Proof believing(std::span<const std::uint8_t> believed) const;  // By relay.
 
+  std::span<const Footing> footings() const { return footings_; }
   const Footing& footing(std::uint32_t relay) const { return footings_[relay]; }
   bool is_believed(std::uint32_t relay) const { return voices_[relay] != Voice::kNone; }
 
@@ -45,7 +46,7 @@ class Proof {
   std::vector<Record> next_records() const;
 
  private:
-  enum class Voice : std::uint8_t { kNone, kEstranged, kOutsideTown, kFull };
+  enum class Voice : std::uint8_t { kNone, kInDoubt, kFull };
 
   void clear_witnesses();
   bool is_heard(std::uint32_t relay, const Timing& timing) const;
@@ -54,7 +55,8 @@ class Proof {
 
   const Evidence* evidence_;
   std::vector<Footing> footings_;
-  std::vector<std::int32_t> slack_km_;  // By relay: from its claim to the far side of its anchor.
+  std::vector<std::int32_t> slack_km_;    // By relay: from its claim to the far side of its anchor.
+  std::vector<std::uint32_t> witnesses_;  // By town.
   std::vector<Voice> voices_;
   std::vector<std::int32_t> within_km_;
 };

@@ -3,7 +3,7 @@
 //
 //   draw.h      who times whom
 //   evidence.h  the reports, and who is offline or rejected
-//   dissent.h   who is at odds with its town
+//   dissent.h   who is at odds with its town; bearings.h is what other towns say of that
 //   proof.h     the proof by timing, which admits
 //   network.h   the fitted part, which may only refuse; inputs.h is what it sees
 //   hearing.h   the two together

@@ -27,6 +27,7 @@ struct Record {
   std::uint8_t proof_left = 0;   // Epochs for which its last proof still lasts.
   std::uint8_t streak = 0;       // Epochs in a row with a new proof.
   std::uint8_t absence = 0;      // Epochs in a row in which it was offline or unlisted.
+  std::uint8_t silence = 0;      // Epochs in a row in which it called nobody quick.
   bool operator==(const Record&) const = default;
 };
 

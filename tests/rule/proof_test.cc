@@ -7,8 +7,6 @@ namespace driftway::rule5 {
 namespace proof_test {
 namespace {
 
-constexpr int kDay = 24;
-
 class AnyWeights : public testing::TestWithParam<std::size_t> {
  protected:
   static const Weights& weights() { return *hostile_weights()[GetParam()]; }
@@ -94,6 +92,100 @@ TEST_P(AnyWeights, AFewHonestWitnessesHoldATownAgainstAFlood) {
   const auto liars = toy.add_liars(120, kNewYork, kDallas);
   toy.play();
   EXPECT_EQ(toy.verified(liars), 0);
+}
+
+// The dozen share no pair, and their routes to other towns are 9 ms over the curve.
+TEST_P(AnyWeights, ADozenHoldATownThoughTheyNeverMeet) {
+  Toy toy(weights());
+  toy.add_honest(2000, kFrankfurt);
+  const auto honest = toy.add_honest(12, kNewYork);
+  const auto liars = toy.add_liars(300, kNewYork, kDallas);
+  const auto is_honest = [&](std::uint32_t relay) { return relay >= honest.front() && relay <= honest.back(); };
+  toy.tamper = [&](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    if (is_honest(from) && is_honest(to)) return RoundTrip{};
+    return is_honest(from) || is_honest(to) ? RoundTrip::of(time.time() + Milliseconds{9}) : time;
+  };
+  toy.play();
+  EXPECT_EQ(toy.verified(liars), 0);
+}
+
+// No other town is near enough to prove Dallas.
+TEST(Proof, OtherTownsAllAroundOverruleAFewDissentersOnlyForAPartyThatIsThere) {
+  constexpr Claim kChicago{{'U', 'S'}, {419, -876}};
+  for (const bool is_there : {true, false}) {
+    Toy toy(*hostile_weights().front());
+    toy.add_honest(600, kFrankfurt);
+    for (const Position town : {kDenver.position, Position{337, -844}, {334, -1121}, {450, -933}, {258, -802}})
+      toy.add_honest(30, {kDallas.country, town});
+    toy.add_honest(30, {{'M', 'X'}, {257, -1003}});
+    const auto many = toy.add_liars(100, kDallas, is_there ? kDallas : kChicago);
+    toy.add(20, kDallas, {{is_there ? kChicago.position : kDallas.position}});
+    toy.play();
+    EXPECT_EQ(toy.verified(many), is_there ? 100 : 0);
+  }
+}
+
+TEST_P(AnyWeights, ACrowdThatSleptGainsNothingWhileItsTownIsDown) {
+  Toy toy(weights());
+  toy.add_honest(300, kFrankfurt);
+  const auto honest = toy.add_honest(10, kNewYork);
+  const auto liars = toy.add_liars(40, kNewYork, kDallas);
+  for (int epoch = 0; epoch < kDay; ++epoch) {
+    for (const std::uint32_t relay : honest) toy.relays[relay].is_down = epoch > 0;
+    for (const std::uint32_t relay : liars) toy.relays[relay].is_down = epoch == 0;
+    toy.play();
+    ASSERT_EQ(toy.verified(liars), 0) << "epoch " << epoch;
+  }
+}
+
+TEST_P(AnyWeights, MoversGainNothingByLeavingWhileTheirTownsHonestAreDown) {
+  Toy toy(weights());
+  toy.add_honest(400, kFrankfurt);
+  const auto honest = toy.add_honest(12, kNewYork);
+  const auto movers = toy.add_liars(50, kNewYork, kNewYork);
+  toy.play(2);
+  for (const std::uint32_t relay : honest) toy.relays[relay].is_down = true;
+  for (const std::uint32_t relay : movers) toy.relays[relay].hosts = {kDallas.position};
+  for (int epoch = 0; epoch < kDay; ++epoch) {
+    toy.play();
+    ASSERT_EQ(toy.verified(movers), 0) << "epoch " << epoch;
+  }
+}
+
+// The relay is 20 ms later toward all, 40 ms later toward all, or 20 ms later toward its town and 8 toward others.
+TEST(Proof, AnEarlierOneLastsOnlyForWhatASlowLineWouldGive) {
+  for (const auto& [in_town_ms, abroad_ms, lasts] : {std::tuple{20, 20, 1}, {40, 40, 0}, {20, 8, 0}}) {
+    Toy toy(*hostile_weights().front());
+    const auto abroad = toy.add_honest(30, kFrankfurt);
+    toy.add_honest(30, kNewYork);
+    const auto relay = toy.add_honest(1, kNewYork);
+    toy.play();
+    toy.tamper = [&, near = in_town_ms, far = abroad_ms](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+      const Milliseconds delay{std::min(from, to) <= abroad.back() ? far : near};
+      return std::max(from, to) == relay.front() ? RoundTrip::of(time.time() + delay) : time;
+    };
+    toy.play();
+    EXPECT_EQ(toy.verified(relay), lasts) << in_town_ms << " and " << abroad_ms;
+  }
+}
+
+// Friends at the host claim a town 900 km off, over a route that beats the curve by 30%. Then they vouch beyond it.
+TEST_P(AnyWeights, ARouteThatBeatsTheCurveCarriesNoSecondLie) {
+  constexpr Claim kKansasCity{{'U', 'S'}, {391, -946}};
+  Toy toy(weights());
+  const auto honest = toy.add_honest(10, kKansasCity);
+  toy.play();
+  const auto friends = toy.add_liars(10, kKansasCity, kDenver);
+  toy.tamper = [&](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    const bool is_route = std::min(from, to) <= honest.back() && std::max(from, to) >= friends.front();
+    return is_route ? RoundTrip::of(Microseconds{10'200}) : time;
+  };
+  toy.play(kProbation + 1);
+  for (const std::uint32_t relay : friends) {
+    const std::optional<Anchor> anchor = toy.subjects[relay].standing.record.anchor;
+    EXPECT_TRUE(!anchor || distance(anchor->centre, kDenver.position).value <= anchor->radius_km);
+  }
+  EXPECT_TRUE(!believe_all() || toy.verified(friends) == 10) << "their own lie is under 1,000 km";
 }
 
 TEST(Proof, DissentInEveryTownSplitsNone) {
@@ -314,7 +406,22 @@ TEST(Proof, AnchorsDoNotGrowAsATownsWitnessesAreReplaced) {
   }
   toy.play();
   EXPECT_EQ(toy.verified(newest), 3);
-  EXPECT_LT(toy.subjects.back().standing.record.anchor.value().radius_km, 150);
+  EXPECT_LT(toy.subjects.back().standing.record.anchor.value().radius_km, 200)
+      << "light in fibre goes 100 km in a suburb's time";
+}
+
+TEST(Proof, OneFriendWithIpv6DoesNotOpenATownWithOnlyIpv4) {
+  Toy toy(*hostile_weights().front());
+  for (const std::uint32_t relay : toy.add_honest(60, kFrankfurt)) toy.subjects[relay].families = kIpv4 | kIpv6;
+  toy.add_honest(10, kNewYork);
+  toy.subjects[toy.add_liars(1, kNewYork, kNewYork).front()].families = kIpv4 | kIpv6;
+  toy.play();
+  const auto liars = toy.add_liars(4, kNewYork, kDallas);
+  const auto newcomer = toy.add_honest(1, kFrankfurt);
+  for (Subject& subject : std::span(toy.subjects).subspan(liars.front())) subject.families = kIpv6;
+  toy.play();
+  EXPECT_EQ(toy.verified(liars), 0);
+  EXPECT_EQ(toy.verified(newcomer), 1);
 }
 
 TEST(Proof, WitnessesWithOnlyIpv6CannotDodgeATownWithOnlyIpv4) {

@@ -56,7 +56,7 @@ TEST(Adversary, FriendsInAHamletDoNotOutweighTheTownBesideIt) {
       return claim_of(from) == claim_of(to) ? 12 : as_liar(from, to, real_ms);
     });
   }
-  KNOWN_BUG("version-5-believes-a-hamlet", world.network.verified(liars) == 0);
+  EXPECT_EQ(world.network.verified(liars), 0);
 }
 
 TEST(Adversary, HomeLinesThatMoveAwayAreRefusedAtOnce) {
@@ -67,7 +67,7 @@ TEST(Adversary, HomeLinesThatMoveAwayAreRefusedAtOnce) {
   ASSERT_GT(world.share_verified(movers), 0.5);
   for (const std::uint32_t mover : movers) world.move_away(mover);
   world.play(world.imitation(kCopiedLineMs));
-  KNOWN_BUG("version-5-takes-a-move-for-an-evening", world.network.verified(movers) == 0);
+  EXPECT_EQ(world.network.verified(movers), 0);
 }
 
 // No colluder has a machine within 1,000 km of its claim. The quickest measured routes beat the curve by 27 to 31%.
