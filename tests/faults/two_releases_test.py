@@ -130,6 +130,17 @@ class TwoReleasesTest(NetworkTest):
         promise(all_reach(self.machines, founders[0].epoch()), "a node did not catch up once it was upgraded")
         promise(until(lambda: founders[3].status().get("voting")), "it lost its vote")
 
+    def test_the_releases_client_follows_a_network_of_version_5_from_a_checkpoint(self):
+        node, *_ = self.launch(4, "--term-epochs", 2, epoch_seconds=3)
+        checkpoint = self.folder / "checkpoint"
+        run(PROGRAM, "checkpoint", "--genesis", self.genesis, "--node", node.url, "--out", checkpoint)
+        need(lambda: node.latest() >= 4, "two handovers")
+        fetch = ["fetch", "--checkpoint", checkpoint, "--all", "--diagnostics", "--format", "json", "--from", node.url]
+        table = json.loads(run(RELEASED, *fetch))
+        verdict = node.get(f"/v1/epochs/{table['epoch']}/verdict.json")
+        rows = [[(row["id"], row["status"], row["score"]) for row in each["relays"]] for each in (table, verdict)]
+        self.assertEqual((len(rows[0]), rows[0]), (4, rows[1]))
+
     def test_the_clients_of_each_follow_the_nodes_of_both_after_any_gap(self):
         nodes = self.found([RELEASED, PROGRAM, RELEASED, PROGRAM])
         held = 0
