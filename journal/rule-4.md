@@ -5,7 +5,7 @@ A model did this. Pairs are % verified / % accepted, as means of worst epochs. [
 ## The problem
 
 Models that tested version 3 found that a few witnesses could decide for a thousand relays, at no cost to themselves. The arena had none of their worlds.
-[verdict.md](../docs/verdict.md#what-the-rule-aims-at) states the properties that version 4 aims at. The property tests then found three more ways in:
+[Its description](../frozen/rule4/README.md#what-the-rule-aims-at) states the properties that version 4 aims at. The property tests then found three more ways in:
 [framing](bugs/framing-excuses-movers.md), [slander by report alone](bugs/slander-hands-over-a-town.md), and [a slow hour of the honest](bugs/a-slow-hour-of-the-honest-lifts-a-refusal.md).
 
 The first two attempts mended those cases, and hardly moved the means of the older families. The third is about the running network, and [the founders' trial](rule-4-founders.md) has a page of its own.

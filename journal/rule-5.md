@@ -3,7 +3,7 @@
 ## The problem
 
 Version 4 has 5,600 lines and 30 open bugs, and each of its last mends made new ones. On a new independent generator it verified 87% of the honest and accepted 11% of the false claims. More clauses would not help.
-[docs/rule-5.md](../docs/rule-5.md) states what replaces it. Figures here are honest verified / false claims accepted, in %, as the mean of each case's worst epoch. Models made and measured all of it.
+[verdict.md](../docs/verdict.md) states what replaces it. Figures here are honest verified / false claims accepted, in %, as the mean of each case's worst epoch. Models made and measured all of it.
 
 ## Results
 

@@ -39,7 +39,7 @@ struct Explanation {
     std::optional<Microseconds> needed;  // The slowest time that proves the claim. Only if kNone or kDistrusted.
   };
 
-  // How a claim fared under version 5, which has no rivals, obstacle or past.
+  // How a claim fared under version 5, which has no rivals or past.
   struct Proving {
     // The step at which it ended.
     enum class Step : std::uint8_t {
@@ -98,7 +98,7 @@ struct Explanation {
   // What kept it unverified, where its times do not show that.
   enum class Obstacle : std::uint8_t {
     kNone,
-    kRareFamily,  // It is new at its address, and too few witnesses around it share an address family with it.
+    kRareFamily,  // Too few witnesses around it share an address family with it.
     kRationed,    // It won its vote only narrowly, and its town has all the narrow winners that it may have.
     kPastVotes,   // It won this vote, but not the mean of its last ones.
     kJury,        // Its jurors could tell its claim from a far place, and too few did.

@@ -84,7 +84,8 @@ class AnswerTeller : Teller {
     if (account_.proving->step == Explanation::Proving::Step::kResting) return true;
     if (finding_.reason == Reason::kSupported || finding_.reason == Reason::kContested) return true;
     const bool is_unproved = finding_.reason == Reason::kInconclusive || finding_.reason == Reason::kTooFewWitnesses;
-    return is_unproved && !account_.testimonies.empty() && !is_mostly_too_fast() && !was_passed_over();
+    return is_unproved && account_.obstacle == Explanation::Obstacle::kNone && !account_.testimonies.empty() &&
+           !is_mostly_too_fast() && !was_passed_over();
   }
 
   // Most of its partners did not ask it, or those who did not weigh more than those who object.

@@ -127,7 +127,7 @@ class ProvingTeller : Teller {
  private:
   void answer_earlier_proof(const std::string& claim) {
     say("Verified on an earlier proof: believed witnesses did not prove its claim, {}, in this epoch, but lately did. "
-        "Further epochs for which that lasts: {}.",
+        "Further epochs for which that can last: {}.",
         claim, proving_.proof_left);
     advise("Nothing needs doing if this passes, as a full line in the evening does. Otherwise it will be unverified.");
     if (count(was_slow) > count(was_quick)) advise_on_delay();
@@ -227,7 +227,7 @@ class ProvingTeller : Teller {
           "there.");
     }
     if (account_.dissenters.empty() || (!proving_.town_is_split && finding_.status == Status::kVerified)) return;
-    say("Witnesses of its town who dissent, being slow with the rest though their lines are good: {} of {}, namely {}.",
+    say("Witnesses of its town who dissent, being slow with the rest for no fault of their lines: {} of {}, namely {}.",
         account_.dissenters.size(), proving_.town_witnesses, some_ids(account_.dissenters));
   }
 

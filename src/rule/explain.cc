@@ -42,7 +42,7 @@ class Transcript {
         parties_(draw_.towns.size()),
         epoch_(epoch) {
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
-      if (!evidence_.record(relay).witness) continue;
+      if (!evidence_.counts_as_witness(relay)) continue;
       const Footing& footing = admission_.footing(relay);
       Parties& town = parties_[evidence_.town_of(relay)];
       ++town.witnesses;
@@ -57,6 +57,9 @@ class Transcript {
     const bool is_verified = seen.finding.status == Status::kVerified;
     seen.finding.since = with_finding(hearing_.reputes[relay], is_verified, epoch_).verified_since;
     for (const Timing timing : evidence_.timings_of(relay)) seen.ballots.push_back(ballot_of(relay, timing));
+
+    if (evidence_.bar(relay) == Reason::kTooFewWitnesses && subjects_[relay].families == kIpv6)
+      seen.obstacle = Explanation::Obstacle::kRareFamily;
 
     const Parties& town = parties_[evidence_.town_of(relay)];
     const Footing& footing = admission_.footing(relay);

@@ -1,12 +1,11 @@
-// The proof by timing, which no weight overrides. docs/rule-5.md argues each of these.
+// The proof by timing, which no weight overrides. docs/verdict.md argues each of these.
 //
 // 1. One witness proves a claim, by an answer too quick to have come from kFalseKm away from it. If the witness is
 //    honest, the relay's operator has a machine that near. If not, the witness is the operator's, and it counts only
 //    where its anchor shows a machine that near. Each new anchor covers both cases, so a chain of lies gains nothing.
 //    The witnesses around it must also come close to agreeing, which can only take a proof away.
 // 2. A witness that is estranged, or in a split town, proves nobody until it is *cleared*: proved by one who is
-// neither.
-//    dissent.h says who is estranged, and which towns are split.
+//    neither. dissent.h says who is estranged, and which towns are split.
 // 3. Only a quick answer proves. Silence ends no doubt, and nothing here ends with time but a proof.
 #pragma once
 

@@ -1,5 +1,5 @@
 // Version 5 of the schedule and the verdict: pure functions, in integers, that give the same bytes on every machine.
-// docs/rule-5.md states the rule. In the order in which to read them:
+// docs/verdict.md states the rule. In the order in which to read them:
 //
 //   draw.h      who times whom
 //   evidence.h  the reports, and who is offline or rejected

@@ -1,4 +1,4 @@
-// What docs/verdict.md says must hold, in worlds, places and sizes that a seed draws.
+// What frozen/rule4/README.md says must hold, in worlds, places and sizes that a seed draws.
 #include "frozen/locate/locate_region.h"
 #include "tests/attacks/random_world.h"
 

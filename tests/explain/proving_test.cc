@@ -207,6 +207,15 @@ TEST_F(ProvingTest, AWitnessThatAnotherTownClearsIsNotSaidToBeSilenced) {
   EXPECT_THAT(seen.summary(0), Not(HasSubstr("vouch for nobody")));
 }
 
+TEST_F(ProvingTest, ARelayWithOnlyIpv6WhereThatIsRareIsToldToGetIpv4) {
+  const std::uint32_t relay = toy.add_honest(1, kNewYork)[0];
+  toy.subjects[relay].families = kIpv6;
+  for (std::uint32_t other = 27; other < relay; ++other) toy.subjects[other].families = kIpv4 | kIpv6;
+  const Explained seen = next();
+  EXPECT_THAT(seen.summary(relay), ContainsRegex("^Unverified: too few of the witnesses.*share an address family"));
+  EXPECT_THAT(seen.advice(relay), HasSubstr("both an IPv4 and an IPv6"));
+}
+
 TEST_F(ProvingTest, FriendsWhoAreOutvotedAreSaidToBe) {
   toy.play();
   const std::uint32_t relay = add_slow(Milliseconds{40});

@@ -21,7 +21,7 @@ function proofOf({ finding, group, has_proof, location, proving }: Explanation):
   if (proving?.step.endsWith("refused")) return ["Not believed", LOCATIONS[location]];
   if (finding?.status !== "verified") return ["None", LOCATIONS[location]];
   if (proving?.step === "earlier-proof")
-    return ["Earlier", `It lasts for ${counted(proving.epochs_left, "more epoch")}`];
+    return ["Earlier", `It can last for ${counted(proving.epochs_left, "more epoch")}`];
   if (proving && !finding.within_km) return ["Loose", "Its other times put it farther off"];
   if (finding.reason === "carried-over") return ["Its record", "Not proved in this epoch"];
   if (!has_proof || !finding.within_km) return ["None of its own", "It stands with its group"];
