@@ -2,6 +2,7 @@
 
 import json
 import sys
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -84,6 +85,10 @@ class Machine:
             else:
                 machine.requests.append(line)
         return machine
+
+    def was_up_at(self, time: int) -> bool:
+        after = bisect_left(self.readings, time, key=lambda reading: reading.ends)
+        return after < len(self.readings) and self.readings[after].begins <= time
 
     def between(self, begins: float, ends: float) -> dict[str, float]:
         """Every counter's growth, and the uses of the time."""

@@ -154,9 +154,13 @@ def print_tail(waits: list[Wait], end: float, typical_judging_ms: float) -> None
 
 
 def print_requests(machines: list[Machine], closes: list[int]) -> None:
+    """Leaves out those to a mirror that was down."""
+    by_node = {machine.record["node"]: machine for machine in machines}
     groups = defaultdict(list)
     for machine in machines:
         for request in machine.requests:
+            if not by_node.get(request["mirror"], Machine({})).was_up_at(request["at"]):
+                continue
             near = [epoch for epoch, close in enumerate(closes) if 0 <= request["at"] - close < NEAR_A_CLOSE_MS]
             groups[f"In {NEAR_A_CLOSE_MS // 1000} s from close {near[0]}" if near else "Otherwise"].append(request)
     heading("Clients' requests", "Served", "Mean KB", "Median, ms", "99%, ms", "Not served, by status (0 is no answer)")

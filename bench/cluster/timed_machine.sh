@@ -11,7 +11,7 @@ own=$data/records/node-$index
 python3 "$(dirname "$0")/clients.py" "$plan" "$index" 4.4 >"$own.clients" &
 status=0
 "$programs/driftway-lab" machine --plan "$plan" --index "$index" --data "$data" --records "$data/records" \
-  --linger-seconds 22 >"$own.txt" 2>&1 || status=$?
+  --linger-seconds 32 >"$own.txt" 2>&1 || status=$?
 kill $! 2>/dev/null || true
 (cd "$data/records" && tar -cJ "node-$index".*) >"$records/node-$index.tar.xz"
 exit $status

@@ -6,9 +6,12 @@ lab=$1 out=$2
 
 rm -rf "$out"
 "$lab" run --relays 300 --nodes 8 --seats 16 --epochs 2 --epoch-seconds 24 --warm-up-seconds 4 --colluders 0.15 \
-  --kill-at 0.5,1 --down-seconds 2 --downloads 3 --least-verified 0.6 --most-accepted 0.2 --out "$out"
+  --kill-at 0.5,1 --down-seconds 2 --downloads 3 --least-verified 0.6 --most-accepted 0.2 --time-sheets --out "$out"
 
 grep -q '"leader_kills": [1-9]' "$out/summary.json"
+python3 "$(dirname "$0")/../../bench/cluster/table.py" "$out/plan.json" "$out/records" >"$out/table.md"
+grep -q '^8 machines served 1 verdict' "$out/table.md"
+grep -Eq 'mean ms of threads: .*driver [1-9]' "$out/table.md"
 [[ $(head -n 1 "$out/nodes.csv") == node,pid,http,data ]]
 for pid in $(tail -n +2 "$out/nodes.csv" | cut -d , -f 2); do
   [[ ! -e /proc/$pid ]] || { echo "node process $pid outlived the run" && exit 1; }
