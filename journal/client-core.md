@@ -51,6 +51,7 @@ One over the size of the larger block is simpler. But a liar could then dilute a
 | Take the hosts' word without the handovers | No. A fault at the hosts would then be enough, with no old keys. |
 | Follow all handovers at each host | Built first: 42 MB and 20.0 s of CPU for two years and three hosts. |
 | **Follow them at one, and let the others go on from near its end** | Taken: 14 MB and 6.7 s. A committee that a host reaches by its own handover is its own word, wherever it began. One that cannot go on is asked from the start, so a forger who is asked first is still exposed. |
+| Download the handovers before knowing who answers | Built first. With one host of three left, a follower would fetch 14 MB every few minutes for ever. It now asks each for its statement first. |
 | **A checkpoint that the vendor signs** | Taken too: 8 KB. It needs a weekly job. |
 
 A forged file could pair the true committee with a forger's pins. So a renewed state claims no descent from the old committee, and the default state's name covers the pins.

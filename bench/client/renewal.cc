@@ -44,6 +44,7 @@ struct Years {
 
   Bytes file(const std::string& path) const {
     if (path.ends_with("/bundle")) return encode(bundle);
+    if (path.ends_with("/statement")) return encode(bundle.seal.statement);
     if (path.empty()) {
       client::Checkpoint fresh = start;
       fresh.in_office_at = now;

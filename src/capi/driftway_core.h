@@ -79,7 +79,7 @@ typedef struct {
   int64_t closed_at;
   int64_t valid_until;
   uint32_t enrolled;       /* The bound on colluders holds for these relays, out of the directory's. */
-  uint32_t directory_size; /* All of the network's relays, also those that take no part. */
+  uint32_t directory_size; /* All of the network's relays, also those that take no part. 0 if not stated. */
 } driftway_summary;
 
 /* The relays that passed a filter. It never changes, so threads may share it, and it outlives what it came from. */

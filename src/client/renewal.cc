@@ -91,40 +91,57 @@ void renew_by_keys(Errands& errands, Client& client, WallTime now, std::function
 }
 
 // Over years some hosts will be gone, so not all need answer. But any that shows another signed history stops it.
-void take_word_of_most(const std::vector<Shown>& answers, Client& client, WallTime now,
-                       const std::function<void(const std::string&)>& then) {
+struct Poll {
+  Errands& errands;
+  Client& client;
+  WallTime now;
+  std::function<void(const std::string&)> then;
+  std::vector<std::string> alive;
+  std::vector<std::string> failures;
   std::vector<Shown> shown;
-  std::vector<Url> vouchers;
-  std::vector<std::string_view> failures;
-  for (const Shown& answer : answers) {
-    if (answer.failure.empty()) {
-      shown.push_back(answer);
-      vouchers.push_back(answer.node);
-    } else {
-      failures.push_back(answer.failure);
-    }
+};
+
+void ask_next_host(const std::shared_ptr<Poll>& poll) {
+  auto& [errands, client, now, then, alive, failures, shown] = *poll;
+  if (const std::size_t hosts = client.pins().renew_from.size(); 2 * failures.size() >= hosts) {
+    fail_to_renew(fmt::format("over half of its {} pinned hosts must answer; {}", hosts, fmt::join(failures, "; ")));
+  }
+  if (!alive.empty()) {
+    const Url host = alive.front();
+    alive.erase(alive.begin());
+    return ask_for_checkpoint(errands, host, client.checkpoint(), shown, now,
+                              errands.transport().now() + kLongestDownloadTime, [poll](Shown answer) {
+                                answer.failure.empty() ? poll->shown.push_back(std::move(answer))
+                                                       : poll->failures.push_back(answer.failure);
+                                ask_next_host(poll);
+                              });
   }
   try {
-    if (shown.size() <= failures.size()) {
-      throw Error("over half of its {} pinned hosts must answer; {}", answers.size(), fmt::join(failures, "; "));
-    }
     client.renew(agreed_by(shown), now);
   } catch (const Error& cause) {
     fail_to_renew(cause.what());
   }
-  then(fmt::format("{}", fmt::join(vouchers, " and ")));
+  std::string vouchers;
+  for (const Shown& each : shown) vouchers += (vouchers.empty() ? "" : " and ") + each.node.shown();
+  then(vouchers);
 }
 
-void ask_next_host(Errands& errands, Client& client, WallTime now, const std::shared_ptr<std::vector<Shown>>& answers,
-                   const std::function<void(const std::string&)>& then) {
-  const std::vector<std::string>& hosts = client.pins().renew_from;
-  if (answers->size() == hosts.size()) return take_word_of_most(*answers, client, now, then);
-  ask_for_checkpoint(errands, hosts[answers->size()], client.checkpoint(), *answers, now,
-                     errands.transport().now() + kLongestDownloadTime,
-                     [&errands, &client, now, answers, then](Shown shown) {
-                       answers->push_back(std::move(shown));
-                       ask_next_host(errands, client, now, answers, then);
-                     });
+// A client tries again every few minutes. So it downloads years of handovers only once enough hosts seem to be there.
+void renew_by_hosts(const std::shared_ptr<Poll>& poll) {
+  const std::vector<std::string>& hosts = poll->client.pins().renew_from;
+  for (const std::string& host : hosts) {
+    const auto greet = [poll, host](const Source& source) {
+      const Statement latest = statement_at(source, "/v1/epochs/latest/statement");
+      require(latest.network == poll->client.checkpoint().network, "it is of another network");
+      require(latest.closed_at >= poll->now - kLongestTrust, "its latest verdict is too old to trust");
+      poll->alive.push_back(host);
+    };
+    poll->errands.add({host}, {.run = greet, .takes_held = true},
+                      [poll, host, is_last = &host == &hosts.back()](const std::vector<Problem>& problems) {
+                        if (std::ranges::count(poll->alive, host) == 0) poll->failures.push_back(told(problems));
+                        if (is_last) ask_next_host(poll);
+                      });
+  }
 }
 
 }  // namespace
@@ -169,7 +186,7 @@ Checkpoint agreed_by(std::span<const Shown> all) {
 void renew_by_pins(Errands& errands, Client& client, WallTime now, std::function<void(const std::string&)> then) {
   if (client.pins().renew_from.empty()) client.checkpoint().check_age(now);
   if (!client.pins().renew_keys.empty()) return renew_by_keys(errands, client, now, std::move(then));
-  ask_next_host(errands, client, now, std::make_shared<std::vector<Shown>>(), then);
+  renew_by_hosts(std::make_shared<Poll>(Poll{errands, client, now, std::move(then)}));
 }
 
 }  // namespace driftway::client

@@ -36,6 +36,7 @@ class PinsTest : public ::testing::Test {
   std::string outcome(const Pins& pins) {
     client = Client::open(Client(old, pins).saved());
     client::BlockingTransport transport([&](const std::string& source, const std::string& path) {
+      asked.push_back(path);
       if (source.contains("gone")) throw Error("it is gone");
       if (path.empty()) return published.at(source);
       return Mirror(source.contains("forges") ? forged : chain, {7})(path);
@@ -57,6 +58,7 @@ class PinsTest : public ::testing::Test {
   client::Checkpoint old = client::Checkpoint::of(*chain.network);
   client::Checkpoint fresh;
   std::map<std::string, Bytes> published;
+  std::vector<std::string> asked;
   std::optional<Client> client;
 };
 
@@ -75,6 +77,12 @@ TEST_F(PinsTest, OverHalfOfItsHostsDo) {
   EXPECT_THAT(outcome({.renew_from = {"https://gone.test", "https://forges.test"}}), HasSubstr("over half of its 2"));
   EXPECT_THAT(outcome({.renew_from = {"https://forges.test", "https://forges.example", "https://a.test"}}),
               HasSubstr("different committees"));
+}
+
+TEST_F(PinsTest, NoHandoverIsDownloadedWhileTooFewHostsAnswer) {
+  EXPECT_THAT(outcome({.renew_from = {"https://a.test", "https://gone.test", "https://gone.example"}}),
+              HasSubstr("it is gone"));
+  EXPECT_THAT(asked, ::testing::Each(::testing::EndsWith("/statement")));
 }
 
 TEST_F(PinsTest, OrWhatAPinnedKeyHasSignedLately) {

@@ -23,7 +23,7 @@ struct RestartedNetwork {
     return one;
   }
 
-  testing::Chain chain{testing::small_genesis(10, 4)};
+  testing::Chain chain{testing::small_genesis(6, 4)};
   client::Checkpoint before;
   RestartProof proof;
   Statement last;

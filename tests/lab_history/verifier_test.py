@@ -114,17 +114,23 @@ class VerifierTest(unittest.TestCase):
     def test_all_clients_print_the_same(self) -> None:
         ours = list(csv.DictReader(self.run_verifier().splitlines()))
         fetch = (BUILD / "driftway-audit", "fetch", "--no-state", "--checkpoint", self.checkpoint, "--from", self.url)
-        fetched = run(*fetch, "--all")
+
+        def fetched(*options: str) -> list[dict[str, str]]:
+            """The verdict's own columns. The weight is of the choice."""
+            rows = list(csv.DictReader(run(*fetch, *options).splitlines()))
+            self.assertTrue(all(0 < float(row.pop("weight")) <= 1 for row in rows))
+            return rows
+
         self.assertEqual(len(ours), SHAPE.relays)
-        self.assertEqual(ours, list(csv.DictReader(fetched.splitlines())))
+        self.assertEqual(ours, fetched("--all"))
         full = csv.DictReader(self.download("/v1/epochs/latest/verdict.csv").decode().splitlines())
         details = [{name: row[name] for name in ("score", "lat", "lon", "radius_km")} for row in full]
         detailed = [row | more for row, more in zip(ours, details, strict=True)]
-        self.assertEqual(detailed, list(csv.DictReader(run(*fetch, "--all", "--diagnostics").splitlines())))
+        self.assertEqual(detailed, fetched("--all", "--diagnostics"))
 
         verified = [row for row in ours if row["status"] == "verified"]
         country = Counter(row["claimed_country"] for row in verified).most_common(1)[0][0]
-        chosen = list(csv.DictReader(run(*fetch, "--country", country).splitlines()))
+        chosen = fetched("--country", country)
         self.assertTrue(chosen and all(row in verified and row["claimed_country"] == country for row in chosen))
         line = "{id}\t{address}\t{margin}\t{basis}\t{within_km} km\t"
         lines = [line.format_map(row) + ",".join(row["countries"].split()) for row in chosen]

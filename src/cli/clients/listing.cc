@@ -175,9 +175,9 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Sele
     list.valid_until = std::min(list.valid_until, client::usable_until(tor->consensus));
   }
   const Verdict chosen = choice.chosen();
-  tell("epoch {}, closed {}, valid until {}: {} of {} enrolled relays match; the directory has {}", whole.epoch.value,
+  tell("epoch {}, closed {}, valid until {}: {} of {} enrolled relays match{}", whole.epoch.value,
        utc_text(whole.closed_at), utc_text(snapshot.statement.valid_until), chosen.relays.size(), whole.enrolled,
-       whole.directory_size);
+       whole.directory_size == 0 ? "" : fmt::format("; the directory has {}", whole.directory_size));
   if (const Seconds age = snapshot.expired_for(now); age != Seconds{}) {
     tell("this list is from a verdict that expired {} s ago", age.count());
   }
