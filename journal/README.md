@@ -33,7 +33,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 - [consensus](consensus.md): Simplex for one decision, and a seal after it.
 - [tickets](tickets.md): The log names the one store that may vote for a key.
-- [restart](restart.md): Replace a stalled committee inside the same log. Modelled, and not yet built.
+- [restart](restart.md): Replace a stalled committee inside the same log, and where its design was wrong.
 - [restart-command](restart-command.md): How people start a restart, and how long it takes on real nodes.
 - [beacon](beacon.md): Secret sharing, summed before it is opened.
 - [committee-size](committee-size.md): Why 256 seats, and the odds that they fail.

@@ -136,9 +136,9 @@ std::optional<Admission> Machine::step(Event event) {
     for (const std::string& notice : effects.notices) timeline_.note("node {}: {}", host, notice);
     for (const std::string& warning : effects.warnings) timeline_.note("node {} warns: {}", host, warning);
   }
-  if (source && !effects.closes.empty()) {
+  if (!effects.closes.empty()) {
     const std::uint64_t invalid = view().counters["invalid_messages"];
-    if (std::exchange(invalid_messages_, invalid) != invalid) surroundings_.on_invalid_message(*this, *source);
+    if (std::exchange(invalid_messages_, invalid) != invalid) surroundings_.on_invalid_message(*this, source.value_or(effects.closes.front()));
   }
   UnsyncedStep unsynced{.writes = effects.writes};
   unsynced.number = commits_->add(effects);

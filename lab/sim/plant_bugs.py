@@ -169,6 +169,29 @@ BUGS_FOR_SCENARIOS = [
     Bug("unknown-key-is-trusted", NODE, "head.hosted ? local_.may_vote_for(key) :", "head.hosted ? true :"),
 ]
 
+PROMISES = "protocol/epoch/promises.cc"
+SPEAKS_NOW = "if (electorate.current.has(place) && !now.contains(key)) continue;"
+SPOKE_BEFORE = "if (electorate.former.has(place) && !before.contains(key)) continue;"
+# Mostly those of spec/restart.pml. `simulate --restarts` must catch them.
+BUGS_FOR_RESTARTS = [
+    Bug("no-gate", "protocol/epoch/open_epoch.cc", "promises_.passes_gate() && cutoff_", "cutoff_"),
+    Bug("pledge-ignores-floor", PROMISES, "context_.epoch() < local_.floor() ?", "false ?"),
+    Bug("floor-may-repeat", PROMISES, "record.first_epoch() <= floor", "record.first_epoch() < floor"),
+    Bug("endorse-before-sync", PROMISES, "outbox_.commit(Urgency::kBeforeSends);", ""),
+    Bug("any-store-speaks", PROMISES, f"{SPEAKS_NOW}\n    {SPOKE_BEFORE}", ""),
+    Bug("new-ticket-speaks", PROMISES, SPOKE_BEFORE, ""),
+    Bug("no-bare-pledges", PROMISES, "publisher_.publish(kPledges, std::move(pledges));", ""),
+    Bug("floor-forgotten-at-start", NODE, "archive.get(kLastEndorsed)", "std::optional<Bytes>()"),
+    Bug("no-tickets-to-go-back-to", HELD, "back_from(state.epoch, 2)", "back_from(state.epoch, 1)"),
+    Bug("orphan-stays-latest", "protocol/sync/restarts.cc", "head.last_complete > record.base", "false"),
+    Bug("orphans-not-fetched", "protocol/sync/retention.cc", "local_.gaps.may_be_orphan(epoch) &&", "false &&"),
+    Bug("level-without-pledges", "protocol/sync/level.cc", "open.may_be_replaced() &&", "false &&"),
+    Bug("gap-too-short", "log/restart.cc", "kLeastSkipped = 2", "kLeastSkipped = 1"),
+    Bug("endorsers-not-counted", "log/restart.cc", "electorate.is_quorum(endorsers)", "true"),
+    Bug("quorum-of-55-percent", "roster/electorate.cc", "100 *", "110 *"),
+]
+ALL_BUGS = BUGS_FOR_SCENARIOS + BUGS_FOR_RESTARTS + BUGS
+
 
 def build_with(bug: Bug, target: str, work: Path, jobs: int) -> None:
     path = work / "source/src" / bug.file
@@ -191,6 +214,7 @@ def first_failed_scenario(bug: Bug, work: Path, jobs: int) -> str | None:
 def first_violation(bug: Bug, work: Path, seeds: str, jobs: int) -> str | None:
     build_with(bug, "driftway-lab", work, jobs)
     command = [str(work / "build/driftway-lab"), "simulate", f"--seeds={seeds}", f"--jobs={jobs}", "--trace-lines=0"]
+    command += ["--restarts"] if bug in BUGS_FOR_RESTARTS else []
     output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     found = [(int(seed), cause) for seed, cause in re.findall(r"^seed (\d+): (.*)$", output, re.MULTILINE)]
     return "seed {}: {}".format(*min(found)) if found else None
@@ -199,7 +223,7 @@ def first_violation(bug: Bug, work: Path, seeds: str, jobs: int) -> str | None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("work", type=Path, help="a folder outside the source, for the copy and its build")
-    parser.add_argument("--only", nargs="+", choices=[bug.name for bug in BUGS_FOR_SCENARIOS + BUGS], metavar="BUG")
+    parser.add_argument("--only", nargs="+", choices=[bug.name for bug in ALL_BUGS], metavar="BUG")
     parser.add_argument("--seeds", default="1..1000")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
@@ -218,7 +242,7 @@ def main() -> None:
     ]
     subprocess.run(configure, check=True, stdout=subprocess.DEVNULL)
     missed = []
-    for bug in BUGS_FOR_SCENARIOS + BUGS:
+    for bug in ALL_BUGS:
         if options.only and bug.name not in options.only:
             continue
         if bug in BUGS_FOR_SCENARIOS:
