@@ -1,6 +1,6 @@
 # A restart inside the same log
 
-This is a design, with [a model](../spec/restart.pml). None of it is built yet. It changes sealed bytes, so it belongs to version 5.
+It was designed with [a model](../spec/restart.pml) first, and is built in version 5. [The manual](../docs/protocol.md#replacing-a-stalled-committee) has the rules as they are, and `src/protocol/epoch/promises.h` the argument.
 
 ## The problem
 
@@ -75,117 +75,54 @@ Drawing from named survivors lost. The proposer can cut them to 60%, of whom a q
 
 A small network must be able to leave out its dead too. So of n electors, a record seats min(256, ⌊n / 2⌋ + 1), whatever the genesis says. Up to 573 electors, 15% are then at most f seats, however they are picked.
 
-## What to build
+## What was built
 
-### Bytes
-
-```
-Record       u32 base, Digest base_hash, u32 first_epoch, u8 draw, Set struck_out
-Electorate   list<Key> keys, Set current, Set former, u32 places, u32 former_places
-Restart      Record record, Set endorsers, list<raw[32]> commitments, raw[32] sum
-```
-
-| Field | Meaning |
+| Part | Where |
 |---|---|
-| `base`, `base_hash` | A sealed epoch and its statement's hash. To replace a committee that never sealed, they are `first_epoch − 1` and the hash of its record. |
-| `first_epoch` | The start of a term, and at least `base + 3` |
-| `draw` | Below 32. Its candidates are the first 300 of the current electorate, shuffled by `Random(H("restart-draw", beacon ‖ draw), "committee")`. |
-| `struck_out` | Positions among those. The rest are the seats, in order, and must be exactly as many as above. |
-| `Electorate` | The roster's keys, and two sets of places in it. A relay that has left or changed its key drops out of `former`, but `former_places` stays. A quorum has 5 × count ≥ 3 × places in both. |
+| The record, its draw and its check | `log/restart.h`, and `log/restart_proof.h` for what nodes and clients download |
+| The numbers that are left out | `log/gaps.h`. Whatever steps from one epoch to the next asks it. |
+| Speak, pledge, gate, endorse | `protocol/epoch/promises.h` |
+| Gathering endorsements | `protocol/epoch/endorsements.h` |
+| Passing a restart on, and adopting it | `protocol/sync/restarts.h` |
+| Orphans | `Retention`, which fetches one as it does any epoch that a neighbour holds |
 
-- A state gains `former` and `former_places`, and begins with the hash of its `Electorate`. So `Statement` and `Header` stay as they are. The first state of version 5 has both sets alike, and no earlier state can be restarted.
-- A report gains the pledge bit. Two purposes are new: a *bare pledge*, with no payload, and an *endorsement*, of the record's hash in epoch `first_epoch`. A `Restart` holds the endorsements as an `Aggregate` does.
-- The state after a record is the base's next state, with `epoch`, `committee` and `previous_block` (the record's hash) replaced. Tickets, electorates, standing and beacon stay. So does the close, which is long past. The first epoch therefore closes empty, as after any stall, and its beacon schedules the second.
+The state after a record is the base's next state, with its epoch, committee and previous block replaced. The close stays, and is long past. So the first epoch closes empty, and its beacon schedules the second.
 
-### A node's rules
+### Where the design was wrong
 
-A store keeps three things: its *head*, which is the highest seal or record that it has taken; a *floor* for each key, at first 0; and for each key the epoch of the block that named the first of its unbroken run of tickets. A record counts as epoch `first_epoch − 1`.
-
-| Rule | The node | Synced before it sends |
+| The design | What was wrong | What was built |
 |---|---|---|
-| Speak | Pledges or endorses for a key only if it holds the ticket that its head names, not suspended, and that run began before the head's block. After a record, that means the base's block. Founders, and holders at the switch, speak at once. | |
-| Pledge | Sets the bit if it speaks, and the open epoch is not below the floor. Otherwise it reports without the bit. If the epoch has closed, and it has neither pledged nor seen a quorum, it sends a bare pledge. | The head |
-| Gate | As a member, signs no list until it holds a roster quorum of pledges for the epoch. Epoch 0 is exempt. Blocks hold no proof of this: each has an honest member's list. | |
-| Endorse | Endorses if it is [asked](#who-asks), speaks, the base is its head, and `first_epoch` is above the floor. It first catches up to the base. So that nobody can use up the numbers, it refuses one over 32 terms past both head and floor. | The record, and `first_epoch` as the floor, in one commit |
-| Gossip | Passes on endorsements whose base is its head, and keeps each key's highest. It answers one with an older base by its head. Whoever holds a quorum makes the `Restart`, and floods it as a seal. | |
-| Adopt | Takes any valid `Restart` above its head, whether or not it endorsed it, or its head is beyond the base. So it keeps the state and the tickets of the block before its head too. | The `Restart` and the new head, in one commit |
-| Keep | Never deletes a block for a record. It checks an orphan's decision or seal against its parent's state, stores it under its own number, and offers it to that epoch's keepers. | |
+| A relay that leaves or changes its key drops out of `former`, and its place stays. | If 41% did so in one block, or one relay of two, no quorum could form again, even for a restart. The model missed it, since its groups never leave. | Such a key keeps its say for that one epoch. A key in only one of the two sets needs only that set's ticket, so a new key speaks at once. |
+| A node adopts any valid restart above its head. | The keys of any past roster could then take every node back to their time, and a forged restart could pass a `checkpoint` with no word of its committee. | The base may be at most one block behind the head. A restart that skips the checkpoint's term stops the node. |
+| A node keeps the state and tickets of the block before its head. | After going back it must speak at once, which takes the tickets of the block before that. And a record may build on another's orphan, which the node may never have seen. | It keeps the tickets of three states, and what it drew for the stalled epoch. It downloads a base's next state if it lacks that. |
+| A record that follows a record has that one's hash as its base. | Whoever checks the second needs the first, which may never have reached it. | A record lists its *attempts* since the base, so one proof stands alone. |
+| A state begins with its electorate's hash. | Release 0.4.0 seals the first state of version 5, in the old form. | The proof of a restart from there holds the whole state. |
+| Every node passes endorsements on, and keeps each key's highest. | Colluders could make every node check and hold a new record for each key, without end. | A node holds only those of the record that it has endorsed, and swaps them with one peer after another. |
+| A `Restart` is flooded as a seal is. | It outgrows a message at about 15,000 relays, and a false one takes seconds to check. | Nodes name it to peers that are behind. Those fetch it in pages, and only while their own log has stopped. |
+| Bare pledges are sent after the close. | Relays with outside probers would add a flood to every wait. A node may also see a quorum that the members do not, since colluders can sign two reports. | They leave 75 s before the close, if reports are no quorum by then. After 8 s of waiting a node sends those that its reports lack, and after 60 s all. |
+| A node without a quorum of pledges is not level. | A node with a fast clock was never level. And the stalled epoch has its pledges, so in a small network 48% of the seats could vouch for it for ever. | That holds only once most peers have closed the epoch. A proof needs over 40% of the places besides the colluders, and endorsers' seats do not count. |
+| A floor for each key | Nothing needs it. | One for the store: the first epoch of the last record that it endorsed. |
 
-Keepers ask for each record's `base + 1` as for any epoch that they lack, at a slow pace. An orphan's receipts and verdict are served by number, and marked as an orphan's. It is never `latest`, and changes no standing. Nodes sign its roster changes and tickets again by themselves.
+Maintainers' signatures do not travel with endorsements. Each node polls for them.
 
-Four things outside these rules must change too:
+### What is left
 
-- Code that takes `epoch − 1` for the previous block, or counts closes by subtracting epochs, must allow for the gap. That includes `last_report`, the last 48 epochs, deltas, handover pages and `recompute`.
-- A small network's pool must be topped up to three quarters only. Version 4 fills it up to the seats, which would seat the dead again a term later.
-- A term needs three epochs, or the next committee is drawn before anybody has reported.
-- A node that is past the close and lacks a quorum of pledges is not level, whatever the seats say.
-
-### Who asks
-
-```sh
-driftway-audit restart --out restart.txt          # proposes, and prints what it found
-driftway-audit restart restart.txt                # an operator: my node endorses this
-driftway-audit restart restart.txt --key KEY      # a maintainer: add my signature
-```
-
-The first form asks the candidates' nodes for their head, floor and whether they speak: at most 9,600 relays. It refuses if the log is moving or under 60% seem alive. It takes the highest head that checks as the base, and the least `first_epoch` that the nodes of a quorum would accept. After a record that failed, it also strikes out the seats that sent no list. With `--key` it proposes and signs at once, which is the one command for a single maintainer.
-
-A node is asked by its operator's command, or when both of these hold:
-
-- Over half of its maintainers have signed the record. It looks for `.restart` beside each directory's URL whenever it polls, and signatures also travel with endorsements.
-- By its monotonic clock, its head has not moved for ten minutes since the close that was due.
-
-Safety rests on neither: in the model any store may endorse any record at any time. A mistaken endorser loses nothing, since it still reports.
-But if over 40% have endorsed, or 25% with colluders silent, a returning committee seals one epoch and stops. If too few can still endorse that record, `status` says so, and a second command is needed.
-
-Polling takes at most five minutes, and the empty epoch needs one spread of pledges. The measured epoch then closes within 90 minutes. That is within two epochs of the command, if the command comes after the ten minutes.
-
-### Clients
-
-A `Restart` takes the place of the missing handovers, at `/v1/restarts/FIRST_EPOCH`. With it come the base's seal and committee, the `Electorate`, and the state's index and first run, which prove that.
-
-1. A client that cannot reach a statement's term by handovers asks the same mirror for restarts.
-2. It checks the base's seal by its committee, or by the one before, since the verdict that it holds may be an orphan's. For the same reason, `checkpoint` names the committee of the block before the head.
-3. It checks the electorate, the quorum and the draw, and that `first_epoch` is above the epoch that it holds.
-4. As now, it saves the moved checkpoint only with a verdict that passes. It tells its user that the network was restarted.
-
-Clients of 0.4.0 fail closed, and need a new checkpoint.
-
-### Whoever missed it
-
-A node's greeting names its head, so any link to the other side brings the `Restart`, and a node that skips follows it as a client does. It logs that, and `status` shows it. Until then, a node on the old side sees at most one more seal. After that it says that under 60% have pledged and the network may have been restarted, and serves `held`. A client that reaches only such mirrors sees its verdict expire, and fails closed.
-
-### Lost tickets
-
-Seats without tickets count as dead. If 60% of the relays still speak, they endorse, and the command strikes out the others. The new committee logs their new tickets, and they speak again one block later. Old disks that return find their committee stopped.
-
-An image of a whole disk holds the ticket, and cannot be told from its original. As now, it counts as a colluder. Colluders and images together must stay under 20% of the electorate.
+- **A new disk is silent for two epochs,** and so is the old one once the new ticket is named. If that takes the speakers under 60%, only the return of dead relays helps, though both disks exist. It takes a quarter dead already, since the block needs two thirds of the seats. Pledges that count for one set each would let the two disks speak together. That needs no sealed byte, but a new model.
+- **The old side may call its orphan the latest until the next close.** If its lists were on time, that close comes before the new side has any verdict. If its committee reassembled late, it can be an epoch and a half after.
+- **An orphan that was decided and never sealed is not fetched.** Nobody was told `saved` for it.
+- Skipped numbers count as hours where the 30 days of trust are reckoned by epochs, so each restart adds a day or two.
 
 ### Sizes at 30,000 relays
 
-These are computed, and not measured.
+These are computed. `Restart.OfALargeNetworkSeats256` runs 10,000.
 
 | | Size |
 |---|---|
-| Each ordinary epoch | One bit in a report, 4 KB in the state, and no new signature |
+| Each ordinary epoch | One bit in a report, 4 KB in the state, and no new signature or message |
 | Bare pledges after a stall, or endorsements, through each node | Up to 30,000 × 68 B = 2 MB, and 1.6 s to check |
 | A record | Under 150 B |
-| A `Restart` with 18,000 endorsers | 0.58 MB |
-| A client's download, once | 1.6 MB: that, 0.96 MB of keys, and 0.1 MB of proof |
+| Its proof, with 18,000 endorsers | 1.6 MB: 0.58 MB of signatures, 0.96 MB of keys, and 0.1 MB for the state |
 | Two million clients | 3.3 TB, or half an hour of 3,600 mirrors at 4 Mbit/s |
-
-### What it deletes
-
-`relaunch`, `survivors`, `moved_keys`, `survey`, `newest_seals`, `peer_seals`, `folder_owners`, `inheritance`, `predecessor` and both `inherit` files have 1,911 lines. The file `owners`, `--accept-loss-from` and most of docs/relaunch.md go with them. `earlier_logs` stays, to read old stores. `genesis` gains an option to take standing from an export.
-
-## Several maintainers
-
-A node's settings list pairs of a URL and a key. It keeps the last good edition of each, under today's checks. A relay is listed if over half of the *configured* maintainers have the same id, key and address for it, each family of address counted alone.
-
-- A maintainer that is down counts with its last edition, and one that was never reached lists nobody. Counting only those that answer would let one hostile maintainer decide when the others are down.
-- With one hostile of three, a relay that both others list is listed, and one that neither lists is not. It can only break a tie between them.
-- A record needs the same majority. Maintainers sign the record's hash under the network's id, and any one site may carry all the signatures.
-- Each maintainer's command checks the stall and the seats' health for itself, so a hostile proposer cannot get a dead committee signed. One hostile maintainer can neither start a restart, nor block one, nor raise a floor.
 
 ## The model
 

@@ -138,7 +138,8 @@ std::optional<Admission> Machine::step(Event event) {
   }
   if (!effects.closes.empty()) {
     const std::uint64_t invalid = view().counters["invalid_messages"];
-    if (std::exchange(invalid_messages_, invalid) != invalid) surroundings_.on_invalid_message(*this, source.value_or(effects.closes.front()));
+    if (std::exchange(invalid_messages_, invalid) != invalid)
+      surroundings_.on_invalid_message(*this, source.value_or(effects.closes.front()));
   }
   UnsyncedStep unsynced{.writes = effects.writes};
   unsynced.number = commits_->add(effects);

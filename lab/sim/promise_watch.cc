@@ -1,5 +1,6 @@
 #include "lab/sim/promise_watch.h"
 
+#include "log/restart_proof.h"
 #include "protocol/epoch/promises.h"
 
 namespace driftway::sim {
@@ -12,6 +13,24 @@ void PromiseWatch::on_commit(std::span<const Write> writes) {
   }
 }
 
+void PromiseWatch::on_outcome(std::span<const Write> writes) {
+  for (const auto& [key, value] : writes) {
+    if (!value || key.epoch == Epoch{0}) continue;
+    if (key.table == Table::kJournal) {  // A member counts its own pledges before it has sent them.
+      const auto record = decode<JournalRecord>(*value);
+      if (const auto* items = std::get_if<Items>(&record)) note_pledges(*items);
+    }
+    if (key.table == Table::kDecision && reference_[key.epoch].context->takes_attendance()) {
+      demand(could_be_quorum(key.epoch, pledges_.contains(key.epoch) ? pledges_.at(key.epoch) : Bitmap{}),
+             "Gate: epoch {} is decided, and too few have pledged for it", key.epoch.value);
+    } else if (key.table == Table::kRestart) {
+      const Restart restart = decode<RestartProof>(*value).restart;
+      demand(could_be_quorum(restart.record.stalled_epoch(), restart.endorsers),
+             "Restart: the one that begins at epoch {} is taken, and too few have endorsed it", key.epoch.value);
+    }
+  }
+}
+
 void PromiseWatch::on_send(const Machine& honest, const Bytes& message) {
   static const std::size_t kItemsTag = Message(Items{}).index();
   static const std::size_t kEndorsementsTag = Message(Endorsements{}).index();
@@ -19,22 +38,30 @@ void PromiseWatch::on_send(const Machine& honest, const Bytes& message) {
   if (message.front() != kItemsTag) return;
   Reader front(ByteView(message).subspan(1 + sizeof(Epoch)));
   const auto kind = front.get<Kind>();
-  if (kind == Kind::kReport || kind == Kind::kPledge) on_pledges(honest, std::get<Items>(decode<Message>(message)));
+  if (kind != Kind::kReport && kind != Kind::kPledge) return;
+  const auto items = std::get<Items>(decode<Message>(message));
+  const Bitmap first_sent = honest_pledges_in(items) - sent_[items.epoch];  // And so made by this node.
+  demand(first_sent.empty() || honest.head().epoch >= items.epoch,
+         "Sync: node {} pledged for epoch {} before its head was on its disk", honest.host, items.epoch.value);
+  sent_[items.epoch] |= first_sent;
+  note_pledges(items);
 }
 
-// Whoever is the first to send an honest key's signature has made it.
-void PromiseWatch::on_pledges(const Machine& honest, const Items& items) {
-  const Context& context = *reference_[items.epoch].context;
-  Bitmap& known = pledges_[items.epoch];
-  const Bitmap before = known;
+Bitmap PromiseWatch::honest_pledges_in(const Items& items) const {
+  Bitmap places;
   for (const Part& part : items.parts) {
-    if (items.topic.kind == Kind::kReport && !Report::head_of(part.bytes).pledges) continue;
-    if (known.has(part.slot) || population_.colludes(context.electorate.keys.at(part.slot))) continue;
-    demand(honest.head().epoch >= items.epoch, "Sync: node {} pledged for epoch {} before its head was on its disk",
-           honest.host, items.epoch.value);
-    known.add(part.slot);
+    const Kind kind = items.topic.kind;
+    if (kind != Kind::kPledge && (kind != Kind::kReport || !Report::head_of(part.bytes).pledges)) continue;
+    if (!population_.colludes(reference_[items.epoch].context->electorate.keys.at(part.slot))) places.add(part.slot);
   }
-  if (known != before) check_for_forks();
+  return places;
+}
+
+void PromiseWatch::note_pledges(const Items& items) {
+  const Bitmap places = honest_pledges_in(items);
+  if (places.empty() || (places - pledges_[items.epoch]).empty()) return;
+  pledges_[items.epoch] |= places;
+  check_for_forks();
 }
 
 void PromiseWatch::on_endorsements(const Machine& honest, const Endorsements& sent) {
@@ -42,9 +69,11 @@ void PromiseWatch::on_endorsements(const Machine& honest, const Endorsements& se
   const auto endorsed = records_.find(sent.record);
   demand(endorsed != records_.end() && last && last->first_epoch() >= endorsed->second.record.first_epoch(),
          "Sync: node {} sent an endorsement before its floor was on its disk", honest.host);
-  for (const auto& [place, signature] : sent.signatures) endorsed->second.signatures.emplace(place, signature);
-  ++timeline_.counts["check: endorsements watched"];
-  check_for_forks();
+  for (const auto& [place, signature] : sent.signatures) {
+    if (!endorsed->second.signatures.emplace(place, signature).second) continue;
+    ++timeline_.counts["check: endorsements watched"];
+    check_for_forks();
+  }
 }
 
 // Stated apart from Electorate, so that a mistake there cannot hide here.
@@ -57,7 +86,28 @@ bool PromiseWatch::could_be_quorum(Epoch epoch, Bitmap places) const {
   return carries(electorate.current) && carries(electorate.former);
 }
 
+// The step of the argument that needs no quorum, and so fails first.
+void PromiseWatch::check_each_key() const {
+  std::set<std::tuple<Epoch, Epoch, std::uint32_t>> endorsed_for;
+  for (const auto& [hash, endorsed] : records_) {
+    const Epoch stalled = endorsed.record.stalled_epoch();
+    const Electorate& electorate = reference_[stalled].context->electorate;
+    for (const auto& [place, signature] : endorsed.signatures) {
+      const PublicKey& key = electorate.keys[place];
+      if (population_.colludes(key)) continue;
+      demand(endorsed_for.emplace(stalled, endorsed.record.first_epoch(), place).second,
+             "Promise: an honest key has endorsed two records that go from epoch {} to {}", stalled.value,
+             endorsed.record.first_epoch().value);
+      if (!electorate.current.has(place) || !pledges_.contains(stalled + 1)) continue;
+      const std::vector<PublicKey>& later = reference_[stalled + 1].context->electorate.keys;
+      demand(!pledges_.at(stalled + 1).has(std::ranges::find(later, key) - later.begin()),
+             "Promise: an honest key has pledged for epoch {}, and endorsed a record that skips it", stalled.value + 1);
+    }
+  }
+}
+
 void PromiseWatch::check_for_forks() const {
+  check_each_key();
   std::set<Epoch> first_epochs;
   for (const auto& [hash, endorsed] : records_) {
     const RestartRecord& record = endorsed.record;

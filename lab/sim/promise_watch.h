@@ -20,20 +20,24 @@ class PromiseWatch {
       : timeline_(timeline), population_(population), reference_(reference) {}
 
   void on_commit(std::span<const Write> writes);
+  void on_outcome(std::span<const Write> writes);
   void on_send(const Machine& honest, const Bytes& message);
 
   const std::map<Digest, Endorsed>& records() const { return records_; }  // All that an honest node has endorsed.
 
  private:
-  void on_pledges(const Machine& honest, const Items& items);
+  Bitmap honest_pledges_in(const Items& items) const;
+  void note_pledges(const Items& items);
   void on_endorsements(const Machine& honest, const Endorsements& sent);
   bool could_be_quorum(Epoch epoch, Bitmap places) const;
   void check_for_forks() const;
+  void check_each_key() const;
 
   Timeline& timeline_;
   const Population& population_;
   const ReferenceLog& reference_;
   std::map<Epoch, Bitmap> pledges_;
+  std::map<Epoch, Bitmap> sent_;  // Of those.
   std::map<Digest, Endorsed> records_;
 };
 

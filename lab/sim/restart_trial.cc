@@ -1,4 +1,4 @@
-// One seed's run of a restart. A disaster stalls the log. Half of the seeds then go through a turmoil of records, cuts,
+// One seed's run of a restart. A disaster stalls the log. Most seeds then go through a turmoil of records, cuts,
 // crashes and restored disks. Once that is over, one command must be enough. At last all who were lost may return.
 #include "lab/sim/adversary.h"
 #include "lab/sim/faults.h"
@@ -20,15 +20,17 @@ constexpr std::array kDisasterNames{"40% die", "the colluders and 28% of the hon
                                     "the committee is cut off", "40% lose their disks"};
 
 // Colluders have 15% of the relays, and no committee gives them over f seats.
-Shape draw_restart_shape(Dice& dice) {
-  const std::uint32_t relays = one_of(dice, {10U, 20U, 20U, 20U, 40U});
+Shape draw_restart_shape(Dice& dice, Disaster disaster) {
+  const std::uint32_t relays = dice.chance(0.7) ? 10 : one_of(dice, {20U, 20U, 20U, 40U});
   Shape shape{.colluding_relays = 15 * relays / 100, .epoch_length = Seconds{240}};
   shape.honest_relays = relays - shape.colluding_relays;
   shape.honest_nodes = std::min(shape.honest_relays, 17U);
   shape.colluding_nodes = std::min(shape.colluding_relays, 1 + dice.below(2));
   shape.followers = dice.chance(0.25) ? 1 : 0;
-  shape.seats = std::max(3 * shape.colluding_relays + 1, one_of(dice, {relays / 2, relays / 2, relays}));
-  shape.term_epochs = 4 + dice.below(3);
+  const bool may_seal_alone = disaster == Disaster::kCutOff || dice.chance(0.7);  // If the victims are cut off.
+  shape.seats =
+      std::max(3 * shape.colluding_relays + 1, may_seal_alone ? one_of(dice, {4U, 5U}) * relays / 10 : relays);
+  shape.term_epochs = 3 + dice.below(2);
   shape.recent_epochs = dice.chance(0.4) ? 2 + dice.below(3) : shape.recent_epochs;
   shape.real_audit = dice.chance(0.04);
   if (dice.chance(0.2)) shape.first_rules = kOldestRules;  // The disaster then strikes the first state of version 5.
@@ -61,6 +63,8 @@ class RestartTrial {
   void calm_down();
   void demand_a_verdict();
   void demand_orphans_everywhere();
+  Machine& any_endorser();  // Or any node, if there is none.
+  void bring_the_committee_back();
   Machine& any_node() { return *honest_[dice_.below(honest_.size())]; }
 
   Simulation& simulation_;
@@ -103,7 +107,7 @@ void RestartTrial::cut_victims_off() {
 void RestartTrial::strike() {
   while (!reference_.open().context->takes_attendance()) simulation_.run_epochs(1);
   if (simulation_.shape.first_rules != kOldestRules)
-    simulation_.run_epochs(2 + dice_.below(simulation_.shape.term_epochs));
+    simulation_.run_epochs(1 + dice_.below(simulation_.shape.term_epochs));
   const Time before_close = one_of<Time>(dice_, {Seconds{150}, Seconds{5}, Seconds{5}, timeline_.draw(Time{-600}, {})});
   simulation_.run_for(Seconds{10});
   for (const Machine* node : honest_) backups_[node->host] = node->disk;
@@ -127,7 +131,7 @@ void RestartTrial::command_at_random() {
   if (dice_.chance(0.2)) attempt.draw = dice_.below(kRestartDraws);  // Its committee may well be dead.
   std::vector<Machine*> asked;
   std::vector<Machine*> others;
-  const double share = one_of(dice_, {0.5, 0.8, 1.0, 1.0, 1.0});
+  const double share = one_of(dice_, {0.3, 0.5, 0.8, 1.0, 1.0});
   for (Machine* node : honest_) {
     const bool hears_of_it = simulation_.fabric.cut().side_of(node->host) == side || dice_.chance(0.1);
     (hears_of_it && dice_.chance(share) ? asked : others).push_back(node);
@@ -141,10 +145,22 @@ void RestartTrial::command_at_random() {
                 [this, record, nodes = asks_all ? honest_ : others] { restarter_.publish(*record, nodes); });
 }
 
+Machine& RestartTrial::any_endorser() {
+  std::vector<Machine*> endorsers = honest_;
+  std::erase_if(endorsers, [](const Machine* node) { return !node->is_running() || !node->view().restart.endorsed; });
+  return endorsers.empty() ? any_node() : *endorsers[dice_.below(endorsers.size())];
+}
+
+void RestartTrial::bring_the_committee_back() {
+  timeline_.note("the old committee returns");
+  faults_.partition({}, {});
+  for (Machine* node : victims_) node->start();
+}
+
 // A victim makes up for it in the end, since no design bears the loss of over 40%.
 void RestartTrial::restore_a_disk() {
-  Machine& node = any_node();
-  if (disaster_ == Disaster::kLostTickets || !node.is_running() || 2 * (restored_.size() + 1) > victims_.size()) return;
+  Machine& node = any_endorser();
+  if (disaster_ == Disaster::kLostTickets || !node.is_running() || 2 * restored_.size() >= victims_.size() - 1) return;
   restored_.insert(&node);
   faults_.lose_disk(node, one_of(dice_, {Loss::kEmptied, Loss::kRestored, Loss::kDoubted}), backups_.at(node.host));
 }
@@ -157,10 +173,10 @@ void RestartTrial::stir() {
       [this] { restore_a_disk(); },
       [this] { faults_.partition(faults_.draw_cut(0.4), kForGood); },
       [this] { cut_victims_off(); },
+      [this] { bring_the_committee_back(); },
       [this] {
-        timeline_.note("the old committee returns");
-        faults_.partition({}, {});
-        for (Machine* node : victims_) node->start();
+        restarter_.withdraw();  // As if operators had given their commands once.
+        faults_.kill(any_endorser(), timeline_.draw({}, Seconds{5}));
       },
       [this] {
         for (Machine* node : honest_) {
@@ -178,14 +194,17 @@ void RestartTrial::stir() {
   const auto wait = [&] {
     simulation_.run_for(timeline_.draw({}, one_of<Time>(dice_, {Seconds{3}, Seconds{30}, Seconds{30}, 2 * length})));
   };
-  adversary_.endorses_all = dice_.chance(0.5);
+  adversary_.endorses_all = dice_.chance(0.3);
   wait();
   command_at_random();
-  for (std::uint32_t left = 3 + dice_.below(10); left > 0; --left) {
-    wait();
+  simulation_.run_for(timeline_.draw({}, length / 6));
+  for (std::uint32_t left = 2 + dice_.below(8); left > 0; --left) {
     events[dice_.below(events.size())]();
+    wait();
   }
-  wait();
+  if (dice_.chance(0.4)) return;
+  bring_the_committee_back();
+  simulation_.run_for(timeline_.draw(length / 8, 2 * length));
 }
 
 void RestartTrial::calm_down() {
@@ -249,6 +268,7 @@ void RestartTrial::play(bool has_turmoil) {
   }
   senders_.timings = {Timing::kInTime};
   demand_a_verdict();
+  if (!simulation_.fabric.cut().sides.empty()) simulation_.run_for(timeline_.draw({}, 2 * shape.epoch_length));
 
   faults_.heal();
   adversary_.pledges_for_all = true;
@@ -269,7 +289,7 @@ TrialResult run_restart_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 'r'};
   const auto disaster = static_cast<Disaster>(seed % kDisasterNames.size());
   const bool has_turmoil = seed / kDisasterNames.size() % 3 != 0;
-  Shape shape = draw_restart_shape(dice);
+  Shape shape = draw_restart_shape(dice, disaster);
   if (options.is_hourly) shape.epoch_length = std::chrono::hours{1};
   Simulation simulation(shape, seed);
   Adversary adversary(simulation, draw_restart_mix(dice, disaster));

@@ -52,7 +52,7 @@ void Restarter::publish(const RestartRecord& record, const std::vector<Machine*>
 }
 
 void Restarter::poll(Machine& machine) {
-  machine.endorse(published_.at(machine.host));
+  if (const std::optional<RestartRecord>& record = published_.at(machine.host)) machine.endorse(*record);
   simulation_.timeline.after(simulation_.shape.epoch_length / kPollsAnEpoch, [this, &machine] { poll(machine); });
 }
 

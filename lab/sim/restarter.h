@@ -1,6 +1,8 @@
 // The person who restarts a stalled log, and the nodes' polls by which the record reaches them.
 #pragma once
 
+#include <ranges>
+
 #include "lab/sim/simulation.h"
 
 namespace driftway::sim {
@@ -17,6 +19,7 @@ class Restarter {
 
   // Each is asked at its next poll, and at every later one until it is given another record.
   void publish(const RestartRecord& record, const std::vector<Machine*>& nodes);
+  void withdraw() { std::ranges::fill(std::views::values(published_), std::nullopt); }
 
   // The one command. Runs until each honest node on side 0 has a complete verdict of the new committee, and throws
   // Violation if that takes over two epochs.
@@ -26,7 +29,7 @@ class Restarter {
   void poll(Machine& machine);
 
   Simulation& simulation_;
-  std::map<Host, RestartRecord> published_;
+  std::map<Host, std::optional<RestartRecord>> published_;
 };
 
 }  // namespace driftway::sim

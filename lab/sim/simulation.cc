@@ -159,6 +159,7 @@ void Simulation::on_outcome(Machine& machine, std::span<const Write> writes) {
   const Epoch open = reference.open_epoch();
   reference.on_outcome(machine, writes);
   checker.on_outcome(machine, writes, machines);
+  promises.on_outcome(writes);
   if (on_new_epoch && reference.open_epoch() != open) on_new_epoch();
 }
 

@@ -28,6 +28,22 @@ TEST(LostTickets, OfAWholeCommitteeJustBeforeTheHandoverStopNothing) {
   }
 }
 
+// From version 5 on, as long as they are at most two fifths of the relays.
+TEST(LostTickets, OfTheIncomingSeatsAloneStopNothing) {
+  for (const int seconds : {16, 15, 10, 5}) {
+    Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .term_epochs = 3}, {}, seconds);
+    scene.run_epochs(2);
+    scene.run_to_close(Seconds{-seconds});
+    const CommitteeKeys incoming = scene.simulation.reference.open().context->next_keys;
+    for (Machine& node : scene.simulation.machines) {
+      const auto is_hosted = [&](const PublicKey& key) { return node.hosts(key); };
+      if (node.view().seats.empty() && std::ranges::any_of(incoming, is_hosted)) empty_disk(scene, node.host);
+    }
+    scene.run_epochs(3);
+    EXPECT_TRUE(scene.last_sealed().statement->complete) << seconds;
+  }
+}
+
 TEST(LostTickets, CostASeatThatHasJustDrawnOnlyThatEpoch) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);

@@ -128,6 +128,15 @@ TEST_F(CutOffCommittee, SealsOneOrphanAndSaysThatItMayHaveBeenReplaced) {
   }
 }
 
+// As `init --restore` writes one. That committee has sealed the base too.
+TEST_F(CutOffCommittee, ACheckpointAtItsOrphanLeadsAcrossTheRestart) {
+  scene.restarter.restart();
+  Machine& node = scene.simulation.add_machine(scene.simulation.population.empty_node());
+  node.installation.settings.checkpoint = {{2}, committee_hash(scene.record({2}).context->keys)};
+  node.start();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return node.view().caught_up; }, Seconds{60}));
+}
+
 TEST_F(CutOffCommittee, IsNotReplacedByATimeoutOrByHalfOfTheRelays) {
   const RestartRecord record = scene.restarter.propose().value();
   scene.simulation.run_for(Seconds{1000});
@@ -280,6 +289,7 @@ TEST_F(RestartedTwice, NewNodesSkipOrReplayAcrossBoth) {
 
 TEST_F(RestartedTwice, ANodeStopsRatherThanSkipItsCheckpoint) {
   const Epoch skipped = records.front().first_epoch() - 1;
+  ASSERT_LT(records.front().base, scene.simulation.population.network()->genesis.term_start(skipped));
   new_node([&](NodeSettings& settings) {
     settings.checkpoint = {skipped, committee_hash(scene.record({0}).context->keys)};
   });

@@ -44,7 +44,7 @@ void hold_to_checkpoint(const LocalState& local, const Genesis& genesis, const R
                         std::span<const CommitteeKeys> committees) {
   if (has_passed_checkpoint(local)) return;
   const TrustedCommittee& trusted = *local.settings.checkpoint;
-  if (valid.base < trusted.epoch && trusted.epoch < valid.first_epoch()) {
+  if (valid.base < genesis.term_start(trusted.epoch) && trusted.epoch < valid.first_epoch()) {
     throw Error(
         "a restart skips epoch {}, which `checkpoint` names. Either it is forged, or that epoch is an orphan: set "
         "`checkpoint` to the latest that a node you trust has logged",
