@@ -53,7 +53,8 @@ std::optional<Stance> stance_at(const Endpoint& peer, const NetworkId& network) 
 std::optional<Epoch> Survivors::floor_to_clear(const Electorate& electorate, std::uint32_t term_epochs) const {
   Bitmap cleared;
   for (const auto& [floor, relays] : by_floor) {
-    if (!electorate.is_quorum(cleared |= relays)) continue;
+    cleared |= relays;
+    if (!electorate.is_quorum(cleared)) continue;
     return std::prev(by_floor.upper_bound(std::max(floor, stalled) + kMostTermsSpared * term_epochs))->first;
   }
   return std::nullopt;
