@@ -16,11 +16,11 @@ def run(*words):
 
 
 class Explain(unittest.TestCase):
-    def inconclusive(self, rules):
+    def inconclusive(self, rules, slowest_line_ms):
         """The explanations of those that came nearest, in four epochs."""
         folder, dice = Path(self.enterContext(tempfile.TemporaryDirectory())), random.Random(6)
         towns = {f"r{number:02}-{host:02}": town for number, town in enumerate(TOWNS) for host in range(16)}
-        line_ms = {name: dice.uniform(4, 18) if index % 2 else 0.3 for index, name in enumerate(towns)}
+        line_ms = {name: dice.uniform(4, slowest_line_ms) if index % 2 else 0.3 for index, name in enumerate(towns)}
         rows = (",".join(map(str, [name, *town])) for name, town in towns.items())
         (folder / "roster").write_text("\n".join(["id,country,lat,lon", *rows, ""]))
 
@@ -41,13 +41,13 @@ class Explain(unittest.TestCase):
                 yield json.loads(run("explain", row["id"], "--format", "json", *study))
 
     def test_a_relay_that_lost_its_vote_is_not_said_to_have_ruled_out_every_rival(self):
-        summaries = [told["summary"] for told in self.inconclusive("4") if "not fast enough" in told["summary"][0]]
+        summaries = [told["summary"] for told in self.inconclusive("4", 18) if "not fast enough" in told["summary"][0]]
         self.assertGreater(len(summaries), 10)
         for summary in summaries:
             self.assertNotIn("ruled out all", " ".join(summary))
 
     def test_a_relay_is_called_too_slow_only_if_no_witness_got_the_time_that_it_needed(self):
-        told = list(self.inconclusive("5"))
+        told = list(self.inconclusive("5", 60))
         self.assertGreater(len(told), 10)
         for each in told:
             in_time = [seen["rtt_ms"] <= seen["needed_ms"] for seen in each["witnesses"] if seen["needed_ms"]]
