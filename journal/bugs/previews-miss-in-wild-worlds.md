@@ -1,6 +1,6 @@
 # A preview is wrong for over one join in ten in some wild worlds
 
-Status: fixed
+Status: open
 
 - **Found by** `Joins.HaveThePreviewedStatusInWildWorlds`: 212 of 240 joins had the previewed status, and 174 the basis. Always saying `verified` gets 204. Other seeds give 91 to 92%.
 - **Cause.** A model sorted the misses. The joiner's provider has a distant carrier, or its town has few witnesses, or a dispute there begins or ends within the hour.
@@ -16,4 +16,15 @@ Joiners at any place still do: `Joins.AnywhereHaveThePreviewedStatusInWildWorlds
 
 ## Under version 5
 
-Both tests reach nine in ten, and are ordinary tests again. Nothing in `preview` changed: the rule leaves less to the hour's luck. [Other seeds](../../docs/preview.md#how-often-it-is-right) give 94% for usual joiners in wild worlds, and about nine in ten for joiners anywhere.
+Usual joiners now pass nine in ten in wild worlds, so their test is an ordinary one. Joiners at any place, on lines of up to 20 ms, get 87 to 91%, and theirs is the expected failure. A real try an hour earlier gets 94%.
+Two thirds of the misses on drawn routes are refusals that did not come. These were tried on 800 such joins, where `preview` had 89.5%:
+
+| Change | Same status |
+|---|---|
+| Nine trials even where the first three fail | No gain, on 480 other joins |
+| Unknown routes a quarter quicker | 89.8% |
+| Every route 1 ms quicker, or 2.5 ms | 90.8%, 91.0% |
+| A witness's line gauged from halfway to the typical curve | 89.5% |
+| The second change, and every route 1.5 ms quicker | 91.6% |
+
+On 560 joins with measured routes the last gave 88.0% for 87.1%, and missed 42 refusals of 401 where it had missed 26. A wrong `verified` costs a volunteer a rented machine, so none was kept.

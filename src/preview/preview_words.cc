@@ -51,7 +51,7 @@ std::vector<std::string> summary_of(const Prospect& prospect, const Preview& pre
         fmt::format("It has {} to spare on each round trip, for a provider that routes worse than expected.", spare));
   }
   summary.emplace_back(
-      "The log cannot show how your provider routes, so without your own pings up to one preview in ten is wrong.");
+      "The log cannot show how your provider routes, so without your own pings about one preview in ten is wrong.");
   return summary;
 }
 
