@@ -36,6 +36,12 @@ def km(a: Array, b: Array) -> Array:
     return 2 * 6371 * np.arcsin(np.minimum(np.linalg.norm(a - b, axis=-1) / 2, 1))
 
 
+def blank_relays(count: int) -> Any:
+    fields = {"i4": "at like country families address", "f8": "lat lon line pad"}
+    fields["?"] = "colludes enrolled online unlisted dormant"
+    return np.zeros(count, [(name, kind) for kind, names in fields.items() for name in names.split()]).view(np.recarray)
+
+
 class Places:
     def __init__(self, table: list[dict[str, str]]) -> None:
         self.lat, self.lon = (np.array([round(float(row[key]), 1) for row in table]) for key in ("lat", "lon"))
@@ -75,12 +81,7 @@ class World:
     def __init__(self, atlas: Atlas, size: int, seed: int) -> None:
         self.atlas = atlas
         self.rng, self.luck = np.random.default_rng(seed).spawn(2)  # So both versions get the same relays.
-        self.relays: Any = np.zeros(
-            0,
-            [(name, "i4") for name in "at like country families address".split()]
-            + [(name, "f8") for name in "lat lon line pad".split()]
-            + [(name, "?") for name in "colludes enrolled online unlisted dormant".split()],
-        ).view(np.recarray)
+        self.relays = blank_relays(0)
         at: list[int] = []
         country = atlas.places.country
         for site, count in enumerate(atlas.site_relays, atlas.anchors):
@@ -93,7 +94,7 @@ class World:
 
     def add(self, at: Any, claim: Any = None, colludes: bool = True) -> Array:
         """Adds relays in data centres, and returns their ids."""
-        added = np.zeros(len(at), self.relays.dtype).view(np.recarray)
+        added = blank_relays(len(at))
         claim = at if claim is None else claim
         places = self.atlas.places
         added.at = added.like = at
