@@ -204,6 +204,29 @@ TEST_F(CutOffCommittee, ARecordThatSeatsTheAbsentCostsASecond) {
   scene.heal_and_recover();
 }
 
+// The side has a quorum of seats only with a colluder, who answers their calls and does not vote.
+TEST(Restart, LeavesNoLatestWithACommitteeThatSeemsAboutToDecide) {
+  Shape shape = ten_nodes();
+  shape.honest_nodes = shape.honest_relays = 9;
+  shape.colluding_nodes = shape.colluding_relays = 1;
+  for (std::uint64_t seed = 1;; ++seed) {
+    Scene scene(shape, {{Trick::kStall}}, seed);
+    if (std::ranges::none_of(keys_of(scene.state().committee), std::bind_front(&Machine::hosts, &scene.node(9))))
+      continue;
+    scene.adversary.pledges_for_all = scene.adversary.endorses_all = true;
+    scene.run_epochs(2);
+    scene.run_to_close(Seconds{-2});
+    std::vector<Machine*> members = nodes_where(scene, true);
+    members.pop_back();
+    cut_off(scene, members);
+    scene.simulation.run_for(Seconds{100});
+    EXPECT_TRUE(members.front()->view().caught_up);
+    scene.restarter.restart();
+    EXPECT_FALSE(members.front()->view().caught_up);
+    return;
+  }
+}
+
 // Colluders complete a record and hold it back. The others go on from its orphan, which one node has never seen.
 TEST(Restart, ANodeThatTookTheBaseForAnOrphanFetchesItsState) {
   Shape shape = ten_nodes();

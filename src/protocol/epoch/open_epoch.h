@@ -29,7 +29,7 @@ class OpenEpoch {
   void describe(NodeView& view) const;  // Fills in what only the open epoch knows.
   Progress progress() const;
   Stance stance() const;
-  bool is_overdue() const { return promises_.has_waited(outbox_.timeouts.overdue); }
+  bool has_waited(Milliseconds since_the_close) const { return promises_.has_waited(since_the_close); }
   // Whether it is past its close, and the node has reason to think that a restart has ended it elsewhere.
   bool may_be_replaced() const { return lacks_pledges() || (stage_ >= Stage::kClosed && has_endorsed()); }
   // Until then the epoch cannot be sealed, if clocks are right. It is in the past once the node has closed it.

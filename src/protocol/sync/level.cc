@@ -88,22 +88,26 @@ bool Level::is_before_close(const OpenEpoch& open, const Lately& lately) const {
   return open.closes_by() > outbox_.now.steady && (entered_on_time_ || most_have_it_open(lately));
 }
 
-std::size_t Level::seats_for_a_proof() const {
-  const Context& context = peers_.overlay().context();
-  const std::size_t quorum = context.thresholds.quorum();
-  const std::size_t against_a_seal = context.keys.size() - quorum + most_colluding_seats(context) + 1;
-  if (!context.takes_attendance()) return against_a_seal;
-  const std::size_t places = context.electorate.current.count();
-  const std::size_t against_a_restart = places * (100 - kQuorumPercent) / 100 + most_colluding_seats(context) + 1;
-  return std::max(against_a_seal, std::min(against_a_restart, quorum));  // A quorum is about to decide the epoch.
+// The seats that answer may be a quorum that never decides, while the other relays restart the log. That brings a newer
+// verdict an epoch after the close at the earliest.
+std::size_t Level::seats_for_a_proof(const OpenEpoch& open, const Lately& lately) const {
+  const Context& context = open.context();
+  const std::size_t colluders = most_colluding_seats(context);
+  const std::size_t against_a_seal = context.keys.size() - context.thresholds.quorum() + colluders + 1;
+  const bool is_long_overdue = open.has_waited(outbox_.timeouts.epoch / 2) ||
+                               outbox_.now.wall >= context.state.closes_at + outbox_.timeouts.epoch / 2;
+  if (!context.takes_attendance() || (!open.may_be_replaced() && !is_long_overdue)) return against_a_seal;
+  if (most_have_it_open(lately)) return against_a_seal;  // This node's clock is fast.
+  if (open.may_be_replaced()) return SIZE_MAX;
+  return std::max(against_a_seal, context.electorate.current.count() * (100 - kQuorumPercent) / 100 + colluders + 1);
 }
 
 // A seat that has decided the epoch may have signed its seal, and have been cut off before it heard the others.
-bool Level::has_proof(Stage own, SteadyTime since) const {
+bool Level::has_proof(Stage own, SteadyTime since, std::size_t needed) const {
   const auto is_undecided = [](const Progress& theirs) { return theirs.stage < Stage::kDecided; };
   Bitmap others = peers_.roll_call().seats_that(is_undecided, since);
   for (const auto& [seat, key] : peers_.overlay().roles().seats) others.remove(seat.value);
-  return others.count() + (own < Stage::kDecided ? remembering_seats() : 0) >= seats_for_a_proof();
+  return others.count() + (own < Stage::kDecided ? remembering_seats() : 0) >= needed;
 }
 
 void Level::advance(const OpenEpoch& open) {
@@ -129,14 +133,12 @@ void Level::advance(const OpenEpoch& open) {
       if (is_open) needs_proof_from_ = now + kTimeToSeal;
       const bool word_is_enough =
           is_open || (now < needs_proof_from_ && peers_agree(lately, vouches(), Among::kAllRelays));
-      const bool may_be_replaced = open.may_be_replaced() && !most_have_it_open(lately);  // Or its clock is fast.
-      if (word_is_enough || (!may_be_replaced && has_proof(open.progress().stage, lately.since))) {
-        heard_until_ = now + lease();
-      }
+      const std::size_t needed = seats_for_a_proof(open, lately);
+      if (word_is_enough || has_proof(open.progress().stage, lately.since, needed)) heard_until_ = now + lease();
       // Few stalls have a quorum that could answer, so one is called only if it is in sight, as when a seal is slow.
       const std::size_t quorum = open.context().thresholds.quorum();
-      seeks_proof_ =
-          !is_open && !may_be_replaced && (seats_for_a_proof() < quorum || peers_.quorum_says(vouches(), lately.since));
+      seeks_proof_ = !is_open && needed <= open.context().keys.size() &&
+                     (needed < quorum || peers_.quorum_says(vouches(), lately.since));
     } else if (is_in_doubt && heeds_draws() && peers_.newest_heard() <= epoch) {
       peers_.canvass(vouches());
     }

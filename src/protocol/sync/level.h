@@ -7,8 +7,8 @@
 //
 // After that the node needs *proof*: answers to its own calls from so many seats that have yet to decide the epoch,
 // that the others are no quorum even with every colluder. With colluders in f seats that takes a quorum, so only the
-// nodes of a small network stay level through a stall. From version 5 on, the others must also be too few to restart
-// the log, and no proof counts while the node itself lacks the epoch's pledges or has endorsed a restart.
+// nodes of a small network stay level through a stall. From version 5 on, no proof counts while the node lacks the
+// epoch's pledges or has endorsed a restart. After half an epoch, the others must also be too few to restart the log.
 //
 // A store that lacks a seat's ticket cannot speak for it, since the seat may be sealing epochs on another machine. Its
 // word still lets a node take part in the epoch, or a log that has lost most tickets could not say why it waits.
@@ -46,8 +46,8 @@ class Level {
   }
   bool most_have_it_open(const Lately& lately) const;
   bool is_before_close(const OpenEpoch& open, const Lately& lately) const;
-  std::size_t seats_for_a_proof() const;
-  bool has_proof(Stage own, SteadyTime since) const;
+  std::size_t seats_for_a_proof(const OpenEpoch& open, const Lately& lately) const;
+  bool has_proof(Stage own, SteadyTime since, std::size_t needed) const;
   Milliseconds usual_age() const { return 3 * outbox_.timeouts.heartbeat / 2; }  // Of a peer's last word, at most.
   Milliseconds lease() const { return outbox_.timeouts.silence - usual_age(); }
 
