@@ -51,6 +51,7 @@ void excuse_the_loss(const Layout& layout, Excuses& excuses) {
 }
 
 // The run's rules, switch and loss, without packets. The lost answer in the epoch of the loss, and file no report.
+// Colluders make their times up, and so go on reporting answers from them.
 class RuleOfTheRun final : public Rule {
  public:
   explicit RuleOfTheRun(const Layout& layout)
@@ -68,7 +69,7 @@ class RuleOfTheRun final : public Rule {
         if (truth.cast[relay].dark) {
           left[entry] = {RoundTrip::kNotAsked};
         } else if (truth.cast[schedule.partners[entry].value].dark && epoch > layout_.plan().loss.epoch() &&
-                   left[entry].asked()) {
+                   left[entry].asked() && !truth.cast[relay].colludes) {
           left[entry] = {RoundTrip::kNoAnswer};
         }
       }
