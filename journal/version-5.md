@@ -96,6 +96,28 @@ Three quarters less the colluders is 60%, so a restart ends such a pause.
 `tests/faults/two_releases_test.py` takes six nodes of 0.4.0 through the switch one by one, with one left behind and with that release's clients.
 The outside check's scenario `switch` (seed 1) switched in epoch 32 of 64, among 52 faults, and broke none of its promises.
 
+These runs had three cores of a busy machine, and a draft of the rule and its weights.
+
+```sh
+driftway-lab run --relays 3000 --nodes 10 --epochs 6 --epoch-seconds 60 --warm-up-seconds 15 --term-epochs 3 \
+  --switch-at 3 --lose 0.25 --lose-at 3.5 --family spread --out FOLDER
+```
+
+Version 5 starts in epoch 3. Whole nodes are lost in epoch 4, which took 32% of the relays. All nodes served the same verdicts, within 1.7 s of each close. No false claim was accepted, on the nodes or in the arena, which has other beacons.
+
+| % of the living honest verified | Epoch 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| On the nodes | 96.7 | 96.5 | 95.3 | 95.7 | 90.0 | 87.9 |
+| In the arena | 95.5 | 95.3 | 94.2 | 94.6 | 92.4 | 83.6 |
+| In the arena, if colluders do not report on the dead | 95.5 | 95.3 | 94.2 | 94.6 | 92.4 | 92.6 |
+
+The last row is what the lab first computed, and the gap showed a fault of the rule. Colluders make up their times, also for the dead. After such a loss they are over a sixth of those who ask, so 800 of 956 dead relays were `contested` and not `offline`, and the living of some towns were refused with them.
+
+The same run with 32 seats and 8 nodes stalled, since 12 of the seats were among the lost.
+
+`make demo` verified 94.5 and 94.9% and accepted none, so **it missed the promise**. The arena gave 94.3 and 94.8.
+On seeds 8000 to 8099 of the demo's settings, version 5 keeps the promise on 38, with means of 93.9 / 0.0. Version 4 keeps it on 72, with 96.6 / 0.4.
+
 ## Cost
 
 `close_path 30000 4` and `close_path 30000 5`, at -O3 on one core of a busy machine, in turn and three times each. Each cell is the best and the worst run, in ms of processor time.
