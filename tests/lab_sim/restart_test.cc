@@ -128,6 +128,15 @@ TEST_F(CutOffCommittee, SealsOneOrphanAndSaysThatItMayHaveBeenReplaced) {
   }
 }
 
+TEST_F(CutOffCommittee, LearnsOfTheRestartFromOneNodeBeforeItsNextClose) {
+  scene.restarter.publish(scene.restarter.propose().value(), others);
+  scene.simulation.run_for(Seconds{40});
+  members.push_back(others.front());
+  cut_off(scene, members);
+  scene.simulation.run_for(Seconds{40});
+  for (const Machine* member : members) EXPECT_GE(member->head().epoch, Epoch{6});
+}
+
 // As `init --restore` writes one. That committee has sealed the base too.
 TEST_F(CutOffCommittee, ACheckpointAtItsOrphanLeadsAcrossTheRestart) {
   scene.restarter.restart();
@@ -339,17 +348,17 @@ TEST(Restart, FromTheEndOfATermIsSkippedByANodeThatMissedTheHandover) {
   scene.simulation.reference.check_recompute(absent);
 }
 
-TEST(Restart, ThatIsOfferedWhileTheLogMovesIsNotFetched) {
+TEST(Restart, ThatIsFalseIsFetchedOnceFromEachNeighbourWhileTheLogMoves) {
   Scene scene(five_and_two_colluders());
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{10});
   scene.adversary.show_restart({scene.restarter.propose().value()});
-  scene.run_epochs(1);
-  EXPECT_EQ(scene.node(3).view().counters["invalid_messages"], 0);
+  scene.run_to_close(Seconds{-1});
+  EXPECT_LE(scene.node(3).view().counters["invalid_messages"], 2);
   scene.simulation.disturb(kUntilHealed);
   for (const Host host : {0, 1, 2}) scene.node(host).kill();
   scene.run_to_close(Seconds{30});
-  EXPECT_GT(scene.node(3).view().counters["invalid_messages"], 0);
+  EXPECT_GT(scene.node(3).view().counters["invalid_messages"], 2);
 }
 
 // As if the keys of a past roster had all leaked.

@@ -144,7 +144,8 @@ void CatchUp::refuse_retired(const State& found) {
 
 std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   Head& head = local_.head;
-  restarts_.advance(local_.caught_up_at && !open.has_waited(outbox_.timeouts.overdue) && local_.floor() <= head.epoch);
+  restarts_.advance(local_.caught_up_at && !open.has_waited(outbox_.timeouts.overdue) && local_.floor() <= head.epoch,
+                    open.closes_by());
   if (syncs_from_ != local_.gaps.newest_start()) state_sync_.reset();
   if (std::shared_ptr<const Context> restarted = is_leaving(open) ? restarts_.destination() : nullptr) {
     state_sync_.reset();

@@ -60,20 +60,22 @@ void Restarts::on_message(LinkId link, const Message& message) {
   }
 }
 
-void Restarts::advance(bool is_calm) {
+void Restarts::advance(bool is_calm, SteadyTime close) {
   if (offers_.empty() || checks_ != 0 || !outbox_.due(look_at_)) return;
   look_at_ = outbox_.now.steady + outbox_.timeouts.announce_after_close;
   outbox_.due(look_at_);
-  if (!is_calm || peers_.newest_heard() > local_.head.epoch + 1) look_for_proofs();
+  if (!is_calm || outbox_.now.steady + outbox_.timeouts.report_slack < close) look_for_proofs(is_calm);
 }
 
-void Restarts::look_for_proofs() {
+void Restarts::look_for_proofs(bool is_calm) {
   std::map<Epoch, bool> knows_committee;
   std::vector<LinkId> sources;
   for (auto& [link, offer] : offers_) {
     std::erase_if(offer.names, [this](const Restarted::Name& name) { return !may_follow(name.base, name.first); });
     if (!peers_.all().contains(link)) offer.names.clear();
     if (offer.names.empty()) continue;
+    const Peer& peer = peers_.all().at(link);
+    if (is_calm && (!peer.overlay || peers_.has_let_us_down(peer))) continue;
     const auto [known, is_new] = knows_committee.try_emplace(open().genesis().term_start(offer.names.front().base));
     if (is_new) known->second = committee_of(known->first).has_value();
     if (known->second) sources.push_back(link);
@@ -137,12 +139,13 @@ void Restarts::check(std::function<RestartProof()> proof, Epoch base, std::optio
         });
         return objection ? Checked(std::unexpected(*objection)) : checked;
       },
-      [this, sender](const Checked& checked) {
+      [this, sender, name = sender ? peers_.all().at(*sender).name() : std::nullopt](const Checked& checked) {
         --checks_;
         if (checked) return accept(checked->first, checked->second);
         if (!sender) throw Error("the restart that this node has put together is not valid: {}", checked.error());
         const Timeouts& timeouts = outbox_.timeouts;
         look_at_ = outbox_.now.steady + std::min(timeouts.heartbeat, request_.attempts() * timeouts.announce);
+        peers_.on_let_down(name);
         peers_.on_behalf_of(*sender, [&] { throw Invalid("{}", checked.error()); });
       });
 }

@@ -16,8 +16,9 @@ class Restarts {
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void on_quorum(Restart restart);                       // Of endorsements that continue the open epoch's head.
-  // Anyone can offer a false proof, which takes seconds to check. So none is fetched while the log moves.
-  void advance(bool is_calm);
+  // Anyone can offer a false proof, which takes seconds to check. So while the log moves, each neighbour gets one try
+  // an epoch, and none near the close.
+  void advance(bool is_calm, SteadyTime close);
 
   // Once a restart has skipped the head's epoch: the one to enter in its place. Null until that is ready.
   std::shared_ptr<const Context> destination();
@@ -39,7 +40,7 @@ class Restarts {
   bool may_follow(Epoch base, Epoch first) const;
   std::optional<CommitteeKeys> committee_of(Epoch epoch) const;
   void tell(LinkId link);
-  void look_for_proofs();
+  void look_for_proofs(bool is_calm);
   void on_page(LinkId link, const RestartPage& page);
   void check(std::function<RestartProof()> proof, Epoch base, std::optional<LinkId> sender);
   void accept(const RestartProof& proof, const std::vector<CommitteeKeys>& committees);
