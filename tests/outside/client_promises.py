@@ -30,10 +30,14 @@ def lists_sealed(printed: list[Any], rows: Rows, with_all: bool, is_released: bo
 def availability(log: Sealed) -> None:
     for each in log.record.commands:
         log.results.expect("Commands: none crashes", each.status in (0, 1, 2, None), str(each))
-        if log.record.is_calm(each.sent - 2 * log.record.epoch_s, each.got):
+        fails_closed = each.client == "released" and any(log.first_seen[e - 1] < each.got for e in log.restarts)
+        if log.record.is_calm(each.sent - 2 * log.record.epoch_s, each.got) and not fails_closed:
             named = [int(epoch) for epoch in map(each.option, ("--epoch", "--to")) if epoch]
-            is_answerable = each.words[0] == "export" or all(
-                epoch in log.verdicts and log.is_calm(epoch, 0) for epoch in named
+            is_answerable = all(
+                epoch in log.statements
+                if each.words[0] == "export"
+                else epoch in log.verdicts and log.is_calm(epoch, 0)
+                for epoch in named
             )
             if is_answerable and "changes" not in each.words and all(log.first_seen[e] < each.sent - 1 for e in named):
                 log.results.expect("Commands: none fails in a calm", each.status == 0, str(each))
@@ -53,7 +57,17 @@ def fetch(log: Sealed) -> None:
         if epoch not in log.statements:
             continue
         rows = log.verdicts.get(epoch, {})
-        is_valid = each.sent * 1000 <= log.statements[epoch].valid_until
+        expiry = log.statements[epoch].valid_until / 1000
+        is_valid = each.sent <= expiry + 3600 * int(each.option("--allow-expired") or 0)
+        if each.option("--allow-expired"):
+            holds = each.sent - expiry - 1 <= printed["expired_for_s"] <= max(0, each.got - expiry + 1)
+            log.results.expect("fetch: an expired verdict has its age", holds, str(each))
+        if each.client != "released":
+            shares: Counter[str] = Counter()
+            for row in printed["relays"]:
+                shares[row["address"].rpartition(".")[0]] += row["weight"]
+            holds = all(abs(share - 1) < 0.001 for share in shares.values())
+            log.results.expect("fetch: each block of addresses weighs 1", holds, str(each))
         holds = is_valid and lists_sealed(printed["relays"], rows, "--all" in each.words, each.client == "released")
         log.results.expect("fetch: it prints a valid sealed verdict", holds, str(each))
         if log.record.is_calm(each.sent - 2 * log.record.epoch_s, each.got):
@@ -99,7 +113,7 @@ def watch(log: Sealed) -> None:
         expect("watch: only a kill repeats a message", len(messages) - len(distinct) <= kills, name)
         gaps = re.findall(r"between epochs (\d+) and (\d+) cannot be had", note.details["log"])
         admitted = {epoch for after, before in gaps for epoch in range(int(after) + 1, int(before))}
-        settled = sorted(log.verdicts.keys() - admitted)[:-2]
+        settled = sorted(log.verdicts.keys() - admitted - log.orphans)[:-2]
         for relay in note.details["relays"]:
             told = [each for message in distinct for each in message["relays"] if each["id"] == relay]
             for place, each in enumerate(told):
@@ -127,7 +141,7 @@ def explain(log: Sealed) -> None:
         epoch = answer["epoch"]
         if epoch not in log.statements:
             continue
-        past = {number: rows.get(relay, {}) for number, rows in log.verdicts.items() if number <= epoch}
+        past = {number: log.verdicts[number].get(relay, {}) for number in log.verdicts.keys() & log.line_to(epoch)}
         row = past.get(epoch, {})
         holds = (answer["finding"] or {}).get("reason") == row.get("reason") and each.option("--epoch") in (
             None,
@@ -158,7 +172,9 @@ def history(log: Sealed) -> None:
         period = range(answer["first_epoch"], answer["last_epoch"] + 1) if "first_epoch" in answer else []
         expect("history: a relay's rows cover the period", [e for e, _ in epochs] == list(period), str(each))
         for epoch, row in epochs:
-            if epoch in log.statements and row["status"] != "not-kept":
+            if row["status"] == "skipped":
+                expect("history: only a restart's gap is called skipped", log.is_skipped(epoch), f"{each}: {epoch}")
+            elif epoch in log.statements and row["status"] != "not-kept":
                 true = log.verdicts.get(epoch, {}).get(each.words[2])
                 true = true or {"status": "not-enrolled" if epoch in log.verdicts else "incomplete"}
                 holds = all(
@@ -178,7 +194,8 @@ def history(log: Sealed) -> None:
         true_changes = {relay: kind for relay in old | new if (kind := change_between(old.get(relay), new.get(relay)))}
         holds = {row["id"]: row["change"] for row in answer["rows"]} == true_changes
         for option, end in (("--from", "first_epoch"), ("--to", "last_epoch")):
-            holds &= answer[end] == max(epoch for epoch in log.verdicts if epoch <= int(each.option(option) or 0))
+            earlier = {epoch for epoch in log.verdicts if epoch <= int(each.option(option) or 0)}
+            holds &= answer[end] in (max(earlier), max(earlier - log.orphans))  # The node may not know of the restart.
         expect("history: its changes are the sealed ones", holds, str(each))
 
 

@@ -51,11 +51,14 @@ def blocks(log: Sealed) -> None:
         nearest = header.next_close - length
         holds = abs(nearest - header.cutoff) <= length / 2 and (nearest - log.statements[0].closed_at) % length == 0
         expect("Timely: the next close is an epoch after the nearest whole one", holds, story)
-        if epoch - 1 in log.blocks:
-            due = log.blocks[epoch - 1].header.next_close
+        if log.before(epoch) in log.blocks:
+            due = log.blocks[log.before(epoch)].header.next_close
             expect("Timely: age counts from the close that was due", statement.closed_at == min(due, nearest), story)
         answering = sum(4 * times_in(each)[0] >= partners_in(each) > 0 for each in block.reports.values())
-        holds = statement.complete == (2 * answering > header.relays)
+        # From version 5 on, joiners count only after some time. No route says which relays those are.
+        joiners = max(0, header.relays - log.blocks[0].header.relays) if log.rules.get(epoch, 5) >= 5 else 0
+        surplus = 2 * answering - (header.relays - joiners)
+        holds = surplus > 0 if statement.complete else surplus <= 2 * joiners
         expect("Complete: complete just if over half report answers", holds, f"{story}: {answering} of {header.relays}")
         tickets, changes = Counter(), Counter()
         for part in block.lists.values():
@@ -86,7 +89,7 @@ def blocks(log: Sealed) -> None:
 
 def committees(log: Sealed) -> None:
     """Where the pool needed no filling, and all relays are founders that were always listed."""
-    for term in log.terms[1:]:
+    for term in (term for start, term in log.terms.items() if start and start not in log.restarts):
         last = term.term_start - 2
         if last in log.verdicts and last in log.blocks and len(log.record.noted("directory")) == 1:
             ids, block = list(log.verdicts[last]), log.blocks[last]
@@ -98,10 +101,12 @@ def committees(log: Sealed) -> None:
 
 
 def fields(log: Sealed) -> None:
-    expect, before = log.results.expect, {}
-    for epoch in sorted(each for each, statement in log.statements.items() if statement.complete):
-        rows = log.verdicts.get(epoch)
-        for relay, row in (rows or {}).items():
+    expect = log.results.expect
+    complete = {epoch for epoch, statement in log.statements.items() if statement.complete}
+    for epoch, rows in log.verdicts.items():
+        earlier = complete & log.line_to(epoch) - {epoch}
+        before = log.verdicts.get(max(earlier)) if earlier else {}
+        for relay, row in rows.items():
             story, is_verified = f"epoch {epoch}: {row}", row["status"] == "verified"
             holds = is_verified == (row["reason"] == "supported")
             holds &= (row["status"] == "rejected") == (row["reason"] in ("contradicted", "outside-country"))
@@ -123,7 +128,6 @@ def fields(log: Sealed) -> None:
                     row["since"] == since or has_changed,
                     f"{story}, not {since}",
                 )
-        before = rows
     for _, exchange in answers(log, "/partners"):
         partners = [each["relay"] for each in parsed(exchange.body)["partners"]]
         holds = len(set(partners)) == len(partners) <= 160 and parsed(exchange.body)["relay"] not in partners
@@ -184,7 +188,7 @@ def held(log: Sealed) -> None:
         if exchange.path in ("/v1/epochs/held", "/v1/epochs/latest") and not exchange.is_released:
             epoch = parsed(exchange.body).get("epoch", -1)
             if exchange.store in shown and (exchange.status != 503 or exchange.path.endswith("held")):
-                holds = epoch >= shown[exchange.store]
+                holds = log.may_follow(shown[exchange.store], epoch)
                 expect(
                     "Latest: a store that had a verdict still serves one", holds, f"{exchange} {exchange.body[:99]!r}"
                 )

@@ -203,14 +203,14 @@ def restore_backup(net: Nodes, dice: Random) -> None:
 
 
 @contextlib.contextmanager
-def on_spare_disks(net: Nodes, nodes: list[Node]) -> Iterator[None]:
+def on_spare_disks(net: Nodes, nodes: list[Node], from_backups: bool = False) -> Iterator[None]:
     """Afterwards each runs on its old disk again, untouched and with no flag."""
     old_stores = {node: node.store for node in nodes}
 
     def take_out(node: Node) -> None:
         node.data.rename(node.data.with_name("aside"))
-        node.replace_store()
-        node.start("--recover")
+        node.replace_store(node.folder / "backup" if from_backups else None)
+        node.start(*([] if from_backups else ["--recover"]))
 
     def put_back(node: Node) -> None:
         node.replace_store()

@@ -12,6 +12,8 @@ from typing import Any
 from checker import check
 from record import Event, Exchange, Record
 
+Plants = dict[str, Callable[[Record], None]]  # By the promise that each breaks.
+
 
 def answers(record: Record, ending: str, holding: bytes = b"") -> list[Exchange]:
     found = (each for each in record.exchanges if each.status == 200 and holding in each.body)
@@ -142,7 +144,7 @@ def silence_watch(record: Record) -> None:
         del note.details["messages"][1:]
 
 
-PLANTS = {
+PLANTS: Plants = {
     "No fork: one sealed statement an epoch": flip("seal", 40),
     "No fork: a quorum finalized the sealed block": flip("decision", -1),
     "No fork: blocks are sealed, valid and chained": flip("block", 400),
@@ -179,21 +181,22 @@ PLANTS = {
 }
 
 
-def violations_with_plant(folder: Path, promise: str) -> int:
-    record = Record.load(folder)
-    PLANTS[promise](record)
-    return len(check(record).violations[promise])
+def main(plants: Plants) -> None:
+    """Each plant gets a process, and so its own copy of the record."""
+    global violations_with  # The pool finds it by its name.
+    record = Record.load(Path(sys.argv[1]))
 
+    def violations_with(promise: str | None) -> dict[str, int]:
+        if promise:
+            plants[promise](record)
+        return {name: len(found) for name, found in check(record).violations.items()}
 
-def missed(folder: Path) -> list[str]:
-    """The promises whose planted violation the checker did not see."""
-    before = check(Record.load(folder)).violations
-    with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
-        after = pool.starmap(violations_with_plant, [(folder, promise) for promise in PLANTS])
-    return [promise for promise, count in zip(PLANTS, after, strict=True) if count <= len(before[promise])]
+    with multiprocessing.Pool(len(os.sched_getaffinity(0)), maxtasksperchild=1) as pool:
+        before, *after = pool.map(violations_with, [None, *plants], chunksize=1)
+    missed = [name for name, now in zip(plants, after, strict=True) if now.get(name, 0) <= before.get(name, 0)]
+    print(f"The checker caught {len(plants) - len(missed)} of {len(plants)} planted violations.", *missed, sep="\n")
+    sys.exit(bool(missed))
 
 
 if __name__ == "__main__":
-    promises = missed(Path(sys.argv[1]))
-    print(f"The checker caught {len(PLANTS) - len(promises)} of {len(PLANTS)} planted violations.", *promises, sep="\n")
-    sys.exit(bool(promises))
+    main(PLANTS)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+MAINTAINERS = ("directory", "second", "hostile")
 NETWORK_SIZE = 9000  # What every directory states, though it lists few of them.
 
 
@@ -61,6 +62,7 @@ class Record:
     deadline_s: int
     checkpoint: bytes = b""  # Of the first committee. The checker trusts nothing else that a node said.
     keys: dict[str, str] = field(default_factory=dict)  # The id of every public key.
+    secrets: dict[bytes, bytes] = field(default_factory=dict)  # By public key. Only the plants sign with them.
     liars: set[str] = field(default_factory=set)
     unhosted: set[str] = field(default_factory=set)  # The clients hold these relays' keys.
     exchanges: list[Exchange] = field(default_factory=list)

@@ -38,8 +38,8 @@ def beacons(log: Sealed) -> None:
         if epoch in log.statements:
             true = log.statements[epoch].beacon.hex() if summary["final"] else None
             expect("Beacon: only a sealed epoch tells its own", summary["beacon"] == true, str(exchange))
-        if summary["scheduled_by"] and epoch - 1 in log.statements:
-            holds = summary["scheduled_by"] == log.statements[epoch - 1].beacon.hex()
+        if summary["scheduled_by"] and log.before(epoch) in log.statements:
+            holds = summary["scheduled_by"] == log.statements[log.before(epoch)].beacon.hex()
             expect("Beacon: the last one schedules the epoch", holds, str(exchange))
     uses = Counter(statement.beacon for statement in log.statements.values())
     for epoch, statement in log.statements.items():

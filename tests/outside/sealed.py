@@ -1,4 +1,7 @@
-"""The log as the record proves it from the first committee. Building it checks that there is only one."""
+"""The log as the record proves it from the first committee. Building it checks that there is only one.
+
+Its *line* is the epochs that the last one builds on. A sealed epoch that a restart has left out of it is an *orphan*.
+"""
 
 import json
 import math
@@ -6,7 +9,7 @@ import re
 import struct
 from collections import Counter, defaultdict
 from functools import cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import verify
 from ledger import Block, reports_named_by
@@ -17,6 +20,7 @@ from verify import decode, digest, require
 LIST_PURPOSE, VOTE_PURPOSE = 5, 7
 FINALIZE = b"\2"
 STATE_RUN_BYTES = 1 << 16
+RULES_AT, RULES_MASK = 76, (1 << 14) - 1  # In a state.
 
 Rows = dict[str, dict[str, Any]]  # Of a verdict, by id.
 
@@ -33,6 +37,14 @@ def state_hashes(state: bytes) -> set[bytes]:
     return {digest("state-index", verify.encode_count(len(leaves)) + b"".join(leaves)), digest("state", state)}
 
 
+class Restart(NamedTuple):
+    """One attempt of a valid record."""
+
+    base: int
+    stalled: int  # The epoch whose committee it replaces.
+    hash: bytes  # Of the record that ends with it.
+
+
 class Sealed:
     def __init__(self, record: Record, results: Results) -> None:
         self.record, self.results = record, results
@@ -40,17 +52,19 @@ class Sealed:
         for exchange in sorted(record.exchanges, key=lambda each: each.got):
             if exchange.status == 200:
                 self.answers[re.sub(r"^/v1/(epochs/)?|\?from.*", "", exchange.path)].append(exchange)
-        self.terms = [decode(verify.Checkpoint.read, record.checkpoint)]
+        self.terms = {0: decode(verify.Checkpoint.read, record.checkpoint)}  # By their first epochs, as is the next.
+        self.restarts: dict[int, Restart] = {}
+        self.rules: dict[int, int] = {}
         self.statements: dict[int, verify.Statement] = {}
         self.blocks: dict[int, Block] = {}
         self.verdicts: dict[int, Rows] = {}  # Of the complete epochs.
         self.sizes: dict[int, int] = {}  # Their `directory_size`.
         self.tables: dict[bytes | None, bytes] = {}  # By their hashes.
-        self.follow_handovers()
-        epoch = 0
-        while self.answers[f"{epoch}/seal"]:
+        self.follow_committees()
+        for epoch in sorted(int(path.split("/")[0]) for path in self.answers if re.fullmatch(r"\d+/seal", path)):
             self.take(epoch)
-            epoch += 1
+        self.line = self.line_to(max([*self.statements, *self.restarts]))
+        self.orphans = self.statements.keys() - self.line
         self.first_seen: dict[int, float] = defaultdict(lambda: math.inf)  # When any node had left the epoch.
         for exchange in self.answers["status"]:
             for epoch in range(len(self.first_seen), parsed(exchange.body)["epoch"]):
@@ -60,30 +74,65 @@ class Sealed:
         return list({each.body: each for each in self.answers[path]}.values())
 
     def checkpoint(self, epoch: int) -> verify.Checkpoint:
-        term = epoch // self.terms[0].term_epochs
-        require(term < len(self.terms), "no valid handover leads to its committee")
-        return self.terms[term]
+        start = epoch - epoch % self.terms[0].term_epochs
+        require(start in self.terms, "no valid handover or restart leads to its committee")
+        return self.terms[start]
+
+    def before(self, epoch: int) -> int:
+        return self.restarts[epoch].base if epoch in self.restarts else epoch - 1
+
+    def line_to(self, epoch: int) -> set[int]:
+        line = {epoch}
+        while epoch:
+            line.add(epoch := self.before(epoch))
+        return line
+
+    def is_skipped(self, epoch: int) -> bool:
+        return any(restart.base < epoch < first for first, restart in self.restarts.items())
+
+    def may_follow(self, earlier: int, later: int) -> bool:
+        """As a node's newest verdict, which goes back only from an orphan's, and by that one alone."""
+        if earlier in self.orphans:
+            earlier = max(self.verdicts.keys() & self.line_to(self.before(earlier)), default=0)
+        return later >= earlier
 
     def close(self, epoch: int) -> float:
         return self.statements[epoch].closed_at / 1000
 
     def newest(self, at: float) -> int:
-        """The last complete epoch that some node had shown to be sealed."""
-        return max((epoch for epoch in self.verdicts if self.first_seen[epoch] < at), default=0)
+        """The last complete epoch of the line that some node had shown to be sealed."""
+        return max((epoch for epoch in self.verdicts.keys() & self.line if self.first_seen[epoch] < at), default=0)
 
     def is_calm(self, epoch: int, epochs_before: int) -> bool:
         start = self.close(epoch) - (epochs_before + 1) * self.record.epoch_s
         return self.record.is_calm(start, self.close(epoch) + self.record.deadline_s)
 
-    def follow_handovers(self) -> None:
+    def follow_committees(self) -> None:
         pages = [decode(verify.read_handovers, each.body) for each in self.distinct("handovers")]
-        for handover in sorted((each for page in pages for each in page), key=lambda each: each.seal.statement.epoch):
-            statement = handover.seal.statement
-            with self.results.proving("No fork: committees descend from the first", f"epoch {statement.epoch}"):
-                successor = self.checkpoint(statement.epoch).moved_to(statement.epoch + 1, lambda _, h=handover: [h])
-                if successor.term_start > self.terms[-1].term_start:
-                    self.terms.append(successor)
+        steps = [(each.seal.statement, each) for page in pages for each in page]
+        for path in [path for path in self.answers if re.fullmatch(r"restarts/\d+", path)]:
+            proofs = (decode(verify.RestartProof, each.body) for each in self.distinct(path))
+            steps += [(proof.base.statement, proof) for proof in proofs]
+        for statement, step in sorted(steps, key=lambda each: each[0].epoch):
+            epoch, is_handover = statement.epoch, isinstance(step, verify.Handover)
+            promise = "committees descend from the first" if is_handover else "a restart has 60% and a fair draw"
+            with self.results.proving(f"No fork: {promise}", f"epoch {epoch}"):
+                term = self.checkpoint(epoch)
+                successors = [term.moved_to(epoch + 1, lambda _, h=step: [h])] if is_handover else term.restarted(step)
                 self.agree(statement)
+                for successor in successors:
+                    known = self.terms.setdefault(successor.term_start, successor)
+                    require(known.committee == successor.committee, "its term has another committee too")
+                if not is_handover:
+                    self.take_record(step.record)
+
+    def take_record(self, record: verify.RestartRecord) -> None:
+        stalled, front = record.base + 1, struct.pack("<I", record.base) + record.base_hash
+        for count, attempt in enumerate(record.attempts, 1):
+            so_far = verify.encode_list([each.encoded for each in record.attempts[:count]])
+            restart = Restart(record.base, stalled, digest("restart-record", front + so_far))
+            require(self.restarts.setdefault(attempt.first_epoch, restart) == restart, "another record begins there")
+            stalled = attempt.first_epoch
 
     def agree(self, statement: verify.Statement) -> None:
         first = self.statements.setdefault(statement.epoch, statement)
@@ -128,7 +177,11 @@ class Sealed:
         header = block.header
         require(header.hash == self.statements[epoch].block, "its header is not the sealed one")
         require((header.report_root, header.other_parts) == (block.report_root(), block.other_parts), "other parts")
-        require(epoch == 0 or header.previous_block == self.statements[epoch - 1].block, "the chain breaks")
+        if epoch in self.restarts:
+            require(header.previous_block == self.restarts[epoch].hash, "it does not follow its record")
+        elif epoch:
+            before = self.statements.get(epoch - 1)
+            require(before and header.previous_block == before.block, "the chain breaks")
         self.check_quorum(epoch, LIST_PURPOSE, block.lists)
         faulty = (len(self.checkpoint(epoch).committee) - 1) // 3
         names = Counter(each for part in block.lists.values() for each in reports_named_by(part, header.has_parts_tree))
@@ -137,7 +190,16 @@ class Sealed:
         self.blocks[epoch] = block
 
     def check_state(self, epoch: int, body: bytes) -> None:
-        require(epoch == 0 or self.statements[epoch - 1].next_state in state_hashes(body), "its hash is another")
+        hashes = state_hashes(body)
+        require(epoch not in self.blocks or self.blocks[epoch].header.state in hashes, "its block names another")
+        if epoch in self.restarts:
+            restart = self.restarts[epoch]
+            front = struct.pack("<I", epoch) + restart.hash + self.statements[restart.base].beacon
+            require(body.startswith(front), "it does not follow its record")
+        elif epoch:
+            before = self.statements.get(epoch - 1)
+            require(before and before.next_state in hashes, "its hash is another")
+        self.rules[epoch] = struct.unpack_from("<H", body, RULES_AT)[0] & RULES_MASK
 
     def take_verdict(self, epoch: int, body: bytes) -> None:
         require(digest("verdict", body) == self.statements[epoch].verdict, "its hash is another")

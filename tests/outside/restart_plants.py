@@ -1,0 +1,119 @@
+"""restart_plants.py FOLDER: plants forks and losses across a restart, and fails unless the checker notices each.
+
+The forks are signed with the relays' real keys, so no signature gives them away.
+"""
+
+import struct
+import sys
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import nacl.signing
+import plants
+import verify
+from plants import answers, edited
+from record import Record
+from results import Results
+from sealed import Sealed, parsed
+
+EPOCH_AT, BLOCK_AT = 32, 36  # In a statement.
+
+LOG = Sealed(Record.load(Path(sys.argv[1])), Results())
+
+
+def is_plain_orphan(epoch: int) -> bool:
+    """Its committee would also serve the next."""
+    return epoch in LOG.orphans and (epoch + 1) % LOG.terms[0].term_epochs != 0
+
+
+SAVED = next(each for each in answers(LOG.record, "", b'"saved"') if is_plain_orphan(parsed(each.body)["epoch"]))
+ORPHAN = parsed(SAVED.body)["epoch"]
+FIRST = min(first for first in LOG.restarts if first > ORPHAN)
+
+
+def seal_as(epoch: int, sealers_epoch: int) -> Callable[[Record], None]:
+    """A node serves a seal of another block, by the committee of `sealers_epoch`."""
+
+    def plant(record: Record) -> None:
+        real, term = answers(record, f"/{sealers_epoch}/seal")[0], LOG.checkpoint(sealers_epoch)
+        statement = bytearray(verify.Reader(real.body).bytes_of(verify.Statement))
+        struct.pack_into("<I", statement, EPOCH_AT, epoch)
+        statement[BLOCK_AT] ^= 1
+        statement_hash = verify.digest("statement", bytes(statement))
+        message = verify.signed_message(term.network, verify.STATEMENT_PURPOSE, epoch, statement_hash)
+        keys = term.committee[: verify.quorum(len(term.committee))]
+        signatures = [nacl.signing.SigningKey(record.secrets[key]).sign(message).signature for key in keys]
+        body = bytes(statement) + b"\1\0" + verify.encode_count(len(keys)) + verify.encode_list(signatures)
+        record.exchanges.append(replace(real, path=f"/v1/epochs/{epoch}/seal", body=body))
+
+    return plant
+
+
+def go_on_past_the_orphan(record: Record) -> None:
+    for exchange in answers(record, "/status"):
+        if parsed(exchange.body)["epoch"] == ORPHAN + 1:
+            exchange.body = edited(exchange.body, epoch=ORPHAN + 2)
+
+
+def drop_an_endorsement(record: Record) -> None:
+    exchange = answers(record, f"/restarts/{FIRST}")[0]
+    signature = verify.decode(verify.RestartProof, exchange.body).endorsements.commitments[0]
+    record.exchanges.append(replace(exchange, body=exchange.body.replace(signature, b"\1" + bytes(31))))
+
+
+def call_saved_skipped(record: Record) -> None:
+    for exchange in [each for each in answers(record, "", SAVED.body) if not each.request]:
+        body = edited(exchange.body, state="skipped", receipt=None)
+        record.exchanges.append(replace(exchange, sent=exchange.got + 1, got=exchange.got + 2, body=body))
+
+
+def never_fetch_the_orphan(record: Record) -> None:
+    for exchange in answers(record, "", SAVED.body):
+        if exchange.node != SAVED.node:
+            exchange.body = edited(exchange.body, state="skipped", receipt=None)
+
+
+def lose_the_orphan(record: Record) -> None:
+    record.exchanges = [each for each in record.exchanges if not each.path.endswith(f"/{ORPHAN}/block")]
+
+
+def skip_a_report_of_the_line(record: Record) -> None:
+    exchange = next(each for each in answers(record, "", b'"saved"') if parsed(each.body)["epoch"] in LOG.line)
+    exchange.body = edited(exchange.body, state="skipped", receipt=None)
+
+
+def keep_the_orphan_as_latest(record: Record) -> None:
+    orphans = next(each.body for each in answers(record, f"/epochs/{ORPHAN}") if parsed(each.body)["final"])
+    for exchange in answers(record, "/latest"):
+        if parsed(exchange.body)["epoch"] == FIRST + 1:
+            exchange.body = orphans
+
+
+def forget_a_floor(record: Record) -> None:
+    exchange = next(
+        each for each in reversed(answers(record, "/status")) if parsed(each.body)["restart"]["pledges_from"]
+    )
+    exchange.body = edited(exchange.body, restart=parsed(exchange.body)["restart"] | {"pledges_from": 0})
+
+
+def endorse_unasked(record: Record) -> None:
+    record.notes = [note for note in record.notes if note.kind != "restart" or note.nodes != ["second"]]
+
+
+PLANTS: plants.Plants = {
+    "No fork: one sealed statement an epoch": seal_as(FIRST, FIRST),
+    "No fork: a replaced committee seals at most one more epoch": seal_as(ORPHAN + 1, ORPHAN),
+    "No fork: a side with under 60% seals at most one epoch": go_on_past_the_orphan,
+    "No fork: a restart has 60% and a fair draw": drop_an_endorsement,
+    "Saved: no store forgets a seal or a fate": call_saved_skipped,
+    "Saved: in the end each keeper proves an orphan's fates": never_fetch_the_orphan,
+    "Saved: every epoch's block survives": lose_the_orphan,
+    "Refused: only a restart's gap is called skipped": skip_a_report_of_the_line,
+    "Restart: an orphan is not the latest": keep_the_orphan_as_latest,
+    "Restart: no store forgets its floor": forget_a_floor,
+    "Restart: only its operator or most maintainers make a node endorse": endorse_unasked,
+}
+
+if __name__ == "__main__":
+    plants.main(PLANTS)
