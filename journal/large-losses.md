@@ -25,7 +25,21 @@ In `return` the harm outlasted the loss, and we did not find why. The later draf
 
 ## With silent colluders, and the later rule
 
-[guarantees.md](../docs/guarantees.md#when-many-relays-die) has these runs, in this order. Each ran once, on 24 cores of a busy machine. The second and third ran at `92df7b7e`, and the rest on builds from just before `1acb52bd`.
+Each row is one run, with 9,000 relays on 20 or 25 real nodes, and 15% colluding. Whole honest nodes died. *Verified* is a share of the honest survivors, and *accepted* of the false claims, both in the worst epoch.
+
+| Loss | Colluders | Dead seats in each committee in turn | The log | Verified | Accepted |
+|---|---|---|---|---|---|
+| A quarter, 2 s before a handover | Vote | 75, 54, 0 | Served within 1.6 s | 96.6% | 0 |
+| 14% of the honest, in one region, in mid-term | Do not vote | 34, 0 | Within 1.5 s | 98.3% | 0.1% |
+| The same share, 2 s before a handover | Do not vote | 27, 37, 0 | No pause | 97.9% | 0.4% |
+| 28% of the honest, in one region, in mid-term | Vote, but file no reports | 54, 45 | Every epoch was complete. | 98.3% | 0 |
+| A quarter, in one region, in the network's first measured epoch | Vote | 70, 0 | Within 1 s | 95.1% | **8.5%**, and then 0 |
+| A quarter, in one region, for 70 s around that epoch's close | Do not vote | 68 | Paused, until 18 s after the return | **93.7%** | **2.4%** |
+| 40%, for three minutes from early in that epoch | Do not vote | 89 | Paused, until 10 s after the return | **60%** | **29%** |
+
+The last three miss the promise of accuracy. In the second of them the world misses it without a loss too. The others met [a fault at launches that trust liars](bugs/a-thin-first-epoch-seats-liars.md). It is mended only in part. These runs and the next section's are of version 3 of the rules, and were not repeated under a later one.
+
+The commands are in the table's order. Each ran once, on 24 cores of a busy machine. The second and third ran at `92df7b7e`, and the rest on builds from just before `1acb52bd`.
 
 ```
 run="build/driftway-lab run --relays 9000 --warm-up-seconds 25 --family spread --epoch-seconds 120 --out OUT"
@@ -52,5 +66,18 @@ build/driftway-lab run --relays 800 --nodes 8 --epochs 2 --epoch-seconds 55 --de
 
 At `e23c00c9`, 20, 25 and 33% left 84, 97 and 80% of the honest verified, and got 1.3, 7 and 11% of the false claims accepted. The last stalled with its second committee.
 
-[The table](../docs/guarantees.md#with-more-than-15-colluding) is of full size, on the build of the runs above. They had `--relays 9000 --nodes 20 --epoch-seconds 120 --deadline-seconds 60 --warm-up-seconds 25`, and the seeds 20, 25 and 33.
+Each column is one run of two epochs, with 9,000 relays on 20 real nodes and 256 seats. The colluders lied about their places, signed two reports each, and kept their seats silent.
+
+| Colluding | 20% | 25% | 33% |
+|---|---|---|---|
+| Their seats in the first committee | 50 | 58 | 76 |
+| The log | Served within 2.2 s | Within 3.0 s | Stalled with the second committee |
+| Honest relays verified, in the worse epoch | 99.2% | 98.6% | 95.7% |
+| False claims accepted, in the worse epoch | 0 | 0 | 0.1% |
+| Computed for 9,000 relays: a committee is captured | Once in 17,000 years | Once in 2.5 years | On 44% of days |
+| The same, if they can also keep a quarter of the relays from reporting before each draw | Once in 135 days | On half of the days | Always |
+
+Each column has one world and one plain attack, so it is no bound on accuracy.
+
+That table is of full size, on the build of the runs above. They had `--relays 9000 --nodes 20 --epoch-seconds 120 --deadline-seconds 60 --warm-up-seconds 25`, and the seeds 20, 25 and 33.
 The last stalled with its second committee too. Its colluding seats were not counted, but by the sums they are over f in 44% of draws.

@@ -107,7 +107,18 @@ The machine had a load of 50 to 100 from other work.
 
 ## The check of 205456d5
 
-**It did not pass.** [guarantees.md](../docs/guarantees.md#last-check) has the results. The real-time parts ran together on 22, 5 and 5 cores. Simulations and two sanitizers' builds ran at low priority on the same cores, and the load reached 380. That was a mistake, since it leaves the cause of their failures open.
+A model that wrote none of the product made it on 205456d5, on one machine of 32 cores. The programs have not changed since, but for one name. Each part ran once, and as a whole it **did not pass**.
+No part found a fork, a second verdict or a lost `saved`. The parts that keep real time ran side by side, beside work at low priority, so some nodes were short of CPU.
+
+| Run | Result |
+|---|---|
+| 9,000 relays with every attack and fault | **Failed** before its last step: the scenario still expected nodes to believe a cut directory, and has since been corrected. The epochs until then kept every promise. Whole ones verified at least 97.5%, none accepted over 0.6%, and all nodes agreed within 20 s of each healing. |
+| [The outside check](../tests/outside/README.md), with the switch from 6fb40cba | **Failed.** Of 161 calm epochs, 43 were incomplete and 34 late. One alarm for a second machine was missed, and one committee seated dead relays. Its test of itself caught 29 of 31 planted violations, and then crashed. |
+| Four runs of the history check's campaign | `third-odd_partitions` passed. **Three failed** on accuracy: `third-wild_clocks`, with [26% colluders](bugs/faults-sway-a-small-hostile-network.md), and both runs beside the last release, whose nodes said that they were short of CPU. |
+| The simulator: 540 seeds, and 12 with hourly epochs | **Two failed** Recovery. By reading, both ended in [the known pause](bugs/lost-tickets-pause-small-networks.md), and the checker miscounted the lost seats. |
+| The models, with the deep ones | Passed |
+
+It left out the rest of the campaign, and the large losses. The real-time parts ran together on 22, 5 and 5 cores. Simulations and two sanitizers' builds ran at low priority on the same cores, and the load reached 380. That was a mistake, since it leaves the cause of their failures open.
 
 - **Seed 500204.** Two of four seats lost their stores, and one was later rolled back to an image from after that loss. `Checker::on_rollback` takes every image to bring the tickets back, so it counted one lost seat and did not excuse the pause.
 - **Seed 500249.** One node was restored and another took in a seated relay, in epoch 0. The checker keeps the blank ticket by host, and so took the second for its holder. Both causes are by reading, and neither was mended.

@@ -113,6 +113,8 @@ class RestartTest(RestartableNetwork):
         follower = self.keep_running("follower", *follow, *trust, self.folder / "follower.state")
         watch = self.keep_running("watch", "watch", "n1r0", "n10r0", *trust, self.folder / "watch")
         need(lambda: listing.exists() and "verifies 2 of the 2" in watch(), "the clients' first verdicts")
+        checkpoint = self.folder / "checkpoint.bin"
+        run(PROGRAM, "checkpoint", "--genesis", self.genesis, "--node", survivors[0].url, "--out", checkpoint)
         promise("may be moving" in self.own.tool("restart", *self.published_by(0)).stderr, "a running log is restarted")
 
         for node in dead:
@@ -127,6 +129,8 @@ class RestartTest(RestartableNetwork):
         promise(until(lambda: "lost verification" in watch()), watch())
         promise("cannot be had" not in watch() and '"n1r0"' not in watch(), watch())
         promise(self.fetch("--state", self.folder / "new.state")[0] > first, "a new client gets no verdict")
+        second = attempt("/usr/bin/python3", ROOT / "examples/verify.py", checkpoint, survivors[0].url)
+        promise("n1r0," in second.stdout, second.stderr)
         said = need(lambda: re.search(r"(?s)pledges +only 60%.*", survivors[0].tool("status").stdout), "the warning")
         promise(f"went from epoch {stalled - 1} to {first}" in said[0], said[0])
         metrics = survivors[0].request("/metrics")[1].decode()

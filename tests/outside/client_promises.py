@@ -39,6 +39,8 @@ def availability(log: Sealed) -> None:
                 else epoch in log.verdicts and log.is_calm(epoch, 0)
                 for epoch in named
             )
+            if relay := each.option("--relay"):  # It may have been evicted.
+                is_answerable &= all(relay in log.verdicts.get(epoch, {relay}) for epoch in named)
             if is_answerable and "changes" not in each.words and all(log.first_seen[e] < each.sent - 1 for e in named):
                 log.results.expect("Commands: none fails in a calm", each.status == 0, str(each))
     for each in log.record.exchanges:
