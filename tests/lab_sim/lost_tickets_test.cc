@@ -44,6 +44,28 @@ TEST(LostTickets, OfTheIncomingSeatsAloneStopNothing) {
   }
 }
 
+// None has a seat, and each quarter has its new tickets in the log before the next loses its disks.
+TEST(LostTickets, OfAQuarterOfTheRelaysInEachOfTwoEpochsStopNothing) {
+  const auto goes_on = [](const Shape& shape) {
+    Scene scene(shape);
+    scene.run_epochs(2);
+    scene.simulation.disturb(kUntilHealed);
+    std::vector<Machine*> others = scene.simulation.honest_machines();
+    std::erase_if(others, [](const Machine* node) { return !node->view().seats.empty(); });
+    for (const std::size_t first : {0, 5}) {
+      scene.simulation.run_for(Seconds{10});
+      for (Machine* node : std::span(others).subspan(first, 5)) scene.faults.lose_disk(*node, Loss::kEmptied, {});
+      scene.run_to_close(Seconds{30});
+    }
+    scene.simulation.run_for(2 * shape.epoch_length);
+    return scene.open_epoch() > Epoch{3};
+  };
+  const Shape shape{
+      .honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24};
+  EXPECT_TRUE(goes_on(on_version_4(shape)));
+  KNOWN_BUG("lost-disks-without-seats-stop-the-log", goes_on(shape));
+}
+
 TEST(LostTickets, CostASeatThatHasJustDrawnOnlyThatEpoch) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);

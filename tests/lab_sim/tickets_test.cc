@@ -167,8 +167,7 @@ TEST(Tickets, EndTheVoteOfAnImageThatWasTakenWithoutASeat) {
   for (const std::uint32_t recent_epochs : {48U, 2U}) {
     for (const bool reports : {true, false}) {
       SCOPED_TRACE(fmt::format("{} recent epochs, reports: {}", recent_epochs, reports));
-      Scene scene(
-          on_version_4({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 7, .recent_epochs = recent_epochs}));
+      Scene scene({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 7, .recent_epochs = recent_epochs});
       scene.run_epochs(2);
       scene.simulation.disturb(kUntilHealed);
       scene.simulation.run_for(Seconds{10});
@@ -178,12 +177,15 @@ TEST(Tickets, EndTheVoteOfAnImageThatWasTakenWithoutASeat) {
       }
       if (!reports) scene.simulation.on_results = [](Machine&, ProbeResults& results) { results.relays.clear(); };
       scene.run_epochs(4);
+      const CommitteeKeys incoming = scene.simulation.reference.open().context->next_keys;
+      std::erase_if(images, [&](const auto& image) {
+        return std::ranges::count(incoming, relays_on(scene.node(image.first)).front().key.public_key()) == 0;
+      });
       for (const auto& [host, image] : images) scene.node(host).kill();
       scene.run_epochs(1);
       for (const auto& [host, image] : images) scene.node(host).start();
       scene.simulation.run_for(Seconds{20});
 
-      std::erase_if(images, [&](const auto& image) { return scene.node(image.first).view().seats.empty(); });
       ASSERT_FALSE(images.empty());
       Machine& node = scene.node(images.begin()->first);
       EXPECT_TRUE(node.view().voting);
@@ -338,11 +340,12 @@ TEST(Tickets, StayWithARunningNodeBesideTwoOtherMachines) {
 }
 
 TEST(Tickets, StayWithANodeWithoutSeatsBesideItsFreshImage) {
-  Scene scene(on_version_4({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 20}));
+  Scene scene({.honest_nodes = 21, .honest_relays = 21, .term_epochs = 20});
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{10});
   std::vector<Machine*> originals = scene.simulation.honest_machines();
   std::erase_if(originals, [](const Machine* each) { return each->view().voting; });
+  originals.resize(8);  // A key whose ticket keeps moving does not pledge, and 60% must.
   for (Machine* original : originals) clone_of(scene, *original, original->disk);
   // Any second machine can have the ticket of a key without a seat for one epoch, which keeps both alarms raised.
   std::map<Host, bool> lacked_it;
