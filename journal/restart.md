@@ -59,7 +59,7 @@ The proposer cannot be trusted to say who survived. So the committee comes from 
 
 The base's beacon fixes 32 *draws*, each of 300 *candidates*. A record picks one draw, and seats 256 of its candidates. An honest proposer picks the draw in which most are alive, and strikes out the dead. A hostile one captures the committee only if some draw has 86 colluders among all its 300. The seed depends on nothing in the record, so further records bring no further tries.
 
-These figures are for 30,000 electors, from `python3 journal/restart/odds.py`. *Captured* assumes a hostile proposer. The last two columns are the chance that an honest one's committee has no working quorum. In *sly*, 28% of the honest are dead, and the colluders look alive and then do not vote.
+These figures are for 30,000 electors, from `python3 journal/restart/draw_odds.py`. *Captured* assumes a hostile proposer. The last two columns are the chance that an honest one's committee has no working quorum. In *sly*, 28% of the honest are dead, and the colluders look alive and then do not vote.
 
 | Drawn from | Seats | Captured at 15% | At 17.6% | 40% dead | Sly |
 |---|---|---|---|---|---|
@@ -98,19 +98,33 @@ The state after a record is the base's next state, with its epoch, committee and
 | A record that follows a record has that one's hash as its base. | Whoever checks the second needs the first, which may never have reached it. | A record lists its *attempts* since the base, so one proof stands alone. |
 | A state begins with its electorate's hash. | Release 0.4.0 seals the first state of version 5, in the old form. | The proof of a restart from there holds the whole state. |
 | Every node passes endorsements on, and keeps each key's highest. | Colluders could make every node check and hold a new record for each key, without end. | A node holds only those of the record that it has endorsed, and swaps them with one peer after another. |
-| A `Restart` is flooded as a seal is. | It outgrows a message at about 15,000 relays, and a false one takes seconds to check. | Nodes name it to peers that are behind. Those fetch it in pages, and only while their own log has stopped. |
+| A `Restart` is flooded as a seal is. | It outgrows a message at about 15,000 relays, and a false one takes seconds to check. | Nodes name it to peers that are behind. Those fetch it in pages. While their own log moves, each neighbour gets one try an epoch. |
 | Bare pledges are sent after the close. | Relays with outside probers would add a flood to every wait. A node may also see a quorum that the members do not, since colluders can sign two reports. | They leave 75 s before the close, if reports are no quorum by then. After 8 s of waiting a node sends those that its reports lack, and after 60 s all. |
-| A node without a quorum of pledges is not level. | A node with a fast clock was never level. And the stalled epoch has its pledges, so in a small network 48% of the seats could vouch for it for ever. | That holds only once most peers have closed the epoch. A proof needs over 40% of the places besides the colluders, and endorsers' seats do not count. |
+| A node without a quorum of pledges is not level. | A node with a fast clock was never level. And the stalled epoch has its pledges, so in a small network 48% of the seats could vouch for it for ever. | That holds only once most peers have closed the epoch. Endorsers' seats prove nothing, and after half an epoch a proof needs over 40% of the places besides the colluders. |
 | A floor for each key | Nothing needs it. | One for the store: the first epoch of the last record that it endorsed. |
 
 Maintainers' signatures do not travel with endorsements. Each node polls for them.
 
 ### What is left
 
-- **A new disk is silent for two epochs,** and so is the old one once the new ticket is named. If that takes the speakers under 60%, only the return of dead relays helps, though both disks exist. It takes a quarter dead already, since the block needs two thirds of the seats. Pledges that count for one set each would let the two disks speak together. That needs no sealed byte, but a new model.
+- **A new disk is silent for two epochs,** and so is the old one once the new ticket is named. So losses in two epochs in a row add up: a quarter of the disks in each stops the log for good, where version 4 goes on. Even the old disks do not help then. Pledges that count for one set each would let the two disks speak together. That needs no sealed byte, but a new model.
 - **The old side may call its orphan the latest until the next close.** If its lists were on time, that close comes before the new side has any verdict. If its committee reassembled late, it can be an epoch and a half after.
-- **An orphan that was decided and never sealed is not fetched.** Nobody was told `saved` for it.
+- **An orphan whose every seal is lost has no new receipts.** One node may have sealed it, given receipts and died, as a model that wrote none of this found. The survivors then said `skipped`. Now nodes ask a few peers for each recent orphan's decision, keep its block for good, and answer from that.
 - Skipped numbers count as hours where the 30 days of trust are reckoned by epochs, so each restart adds a day or two.
+
+### In the simulator
+
+`driftway-lab simulate --restarts` runs the real protocol with 10 to 40 relays. It found these:
+
+| Found by | What | Now |
+|---|---|---|
+| Seed 86 | A cut-off committee had a quorum only with colluders, who answered every call and never voted. Its side said `latest` for ever. We had argued that a quorum is about to decide. | The proof above |
+| Seed 346 | To keep false proofs out, a node fetched none while its own epoch was open. So the old side sat out an epoch after the cut healed, and the next command met a log that then moved. | One try for each neighbour |
+| Reading | A node that skipped a restart from the end of a term lacked the next term's committee, and could then prove no later one. | It keeps that handover, and does without it. |
+
+`lab/sim/plant_bugs.py` has 15 bugs for this sweep, and each is caught within the first 22 seeds. The first version of the sweep caught three in as many seeds. It only asked whether colluders could complete a fork, which needs the groups to split exactly. Now it also holds each honest key to the step of the argument that needs no quorum.
+
+The gate costs a calm epoch nothing. With it and without, 111 seals in eight seeds came the same 583 ms after their close at the median, and the same in sum. That is virtual time, and so leaves out the reading of one bit in each report.
 
 ### Sizes at 30,000 relays
 

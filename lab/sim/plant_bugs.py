@@ -185,7 +185,7 @@ BUGS_FOR_RESTARTS = [
     Bug("no-tickets-to-go-back-to", HELD, "back_from(state.epoch, 2)", "back_from(state.epoch, 1)"),
     Bug("orphan-stays-latest", "protocol/sync/restarts.cc", "head.last_complete > record.base", "false"),
     Bug("orphans-not-fetched", "protocol/sync/retention.cc", "local_.gaps.may_be_orphan(epoch) &&", "false &&"),
-    Bug("level-without-pledges", "protocol/sync/level.cc", "open.may_be_replaced() &&", "false &&"),
+    Bug("level-without-pledges", "protocol/sync/level.cc", "if (open.may_be_replaced()) return SIZE_MAX;", ""),
     Bug("gap-too-short", "log/restart.cc", "kLeastSkipped = 2", "kLeastSkipped = 1"),
     Bug("endorsers-not-counted", "log/restart.cc", "electorate.is_quorum(endorsers)", "true"),
     Bug("quorum-of-55-percent", "roster/electorate.cc", "100 *", "110 *"),

@@ -58,7 +58,15 @@ HttpResponse stored_table(const Call& call, const ServedTable& served) {
     const Epoch open = call.view.epoch;
     return call.brief(call.cached(fmt::format("open state {}", open.value), false, [&] { return render(open); }));
   }
-  return call.sealed_resource(served.name, render);
+  // An orphan's block is final once it is decided. Its one seal may have given receipts, and then died with its node.
+  const bool is_decided = served.table == Table::kDecision || served.table == Table::kBlock;
+  const Epoch epoch = call.epoch();
+  const std::optional<Epoch> restart = is_decided ? call.skipped_by(epoch) : std::nullopt;
+  if (!restart || call.sources.archive.get({Table::kSeal, epoch})) return call.sealed_resource(served.name, render);
+  HttpResponse response = call.brief(
+      call.cached(fmt::format("orphan {} {}", served.name, epoch.value), false, [&] { return render(epoch); }));
+  response.headers.set("Driftway-Orphaned-By", std::to_string(restart->value));
+  return response;
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Submitting a report, and asking what became of it. `saved` and `refused` come only from a sealed block in the store.
+// Submitting a report, and asking what became of it. `saved` and `refused` come only from a final block in the store.
 // If a restart skipped the epoch, the report is `skipped` for as long as no such block has turned up.
 #include "api/route.h"
 #include "http/json.h"
@@ -44,13 +44,21 @@ HttpResponse fate(const ReceiptBook& book, const Enquiry& report) {
   }
 }
 
+// Another node may have sealed a final block, given receipts and died. This one must not contradict those.
+std::string_view fate_without_seal(const Archive& archive, const Enquiry& report) {
+  const auto block = archive.load<Block>(Table::kBlock, report.epoch);
+  if (!block) return "skipped";
+  const Part* held = find_part(block->body[Section::kReports], report.relay.value);
+  return held != nullptr && part_hash(held->bytes) == report.hash ? "saved" : "refused";
+}
+
 HttpResponse fate_so_far(const Call& call, Enquiry report, bool is_open) {
   const Epoch epoch = report.epoch;
   const ReceiptBook* book = receipt_book(call, epoch);
   report.skipped_by = call.skipped_by(epoch);
   if (book != nullptr) return fate(*book, report);
   if (report.skipped_by && !call.sources.archive.get({Table::kSeal, epoch})) {
-    return report.answer("skipped", nullptr, HttpStatus::kOk);
+    return report.answer(fate_without_seal(call.sources.archive, report), nullptr, HttpStatus::kOk);
   }
   if (is_open) return report.answer("pending", nullptr, HttpStatus::kAccepted);
   // A sender that took a 404 for the last word would never get its proof.

@@ -275,6 +275,32 @@ TEST(Restart, ANodeThatTookTheBaseForAnOrphanFetchesItsState) {
   EXPECT_TRUE(stray.disk.has(Table::kVerdict, {2}));
 }
 
+// One of the four seats is dead. Another hears the rest sign the statement, is not heard itself, and then dies.
+TEST(Restart, KeepsWhatWasSavedByTheOnlyNodeThatSealedIt) {
+  Scene scene(ten_nodes());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-2});
+  std::vector<Machine*> members = nodes_where(scene, true);
+  scene.faults.kill(*members.back(), kUntilHealed);
+  members.pop_back();
+  Machine& sealer = *members.front();
+  const auto has_decided = [](const Machine* member) { return member->view().stage >= Stage::kDecided; };
+  while (std::ranges::none_of(members, has_decided)) scene.simulation.run_for(Milliseconds{1});
+  scene.faults.partition({{{sealer.host, 1}}, true}, kUntilHealed);
+  scene.simulation.run_for(Seconds{30});
+  ASSERT_TRUE(ReceiptBook::open(sealer.disk, {2}));
+  scene.faults.kill(sealer, kUntilHealed);
+  ASSERT_EQ(scene.restarter.restart().base, Epoch{1});
+  scene.run_epochs(3);
+  for (const Machine* survivor : scene.restarter.nodes_on(0)) {
+    EXPECT_FALSE(survivor->disk.has(Table::kSeal, {2}));
+    EXPECT_EQ(survivor->disk.get({Table::kBlock, {2}}), sealer.disk.get({Table::kBlock, {2}})) << survivor->host;
+    EXPECT_TRUE(survivor->disk.has(Table::kDecision, {2}));
+  }
+  scene.heal_and_recover();
+  for (const Machine& node : scene.simulation.machines) EXPECT_TRUE(ReceiptBook::open(node.disk, {2}));
+}
+
 // After two restarts, with more than a term after each.
 struct RestartedTwice : testing::Test {
   RestartedTwice() {

@@ -137,13 +137,14 @@ TEST(ThinLines, RecoverInTimeThoughDealingsAreWithheld) {
   EXPECT_TRUE(scene.simulation.run_until([&] { return scene.simulation.all_sealed({1}); }, kTimeToHeal / 2));
 }
 
+// The bug's figures are for this seed on version 4. Five seeds take 38 to 42 s there, and 36 to 42 s on version 5.
 Time recovery_from_a_stall(const TrickMix& mix) {
-  Scene scene({.honest_nodes = 9,
-               .honest_relays = 42,
-               .colluding_nodes = 6,
-               .colluding_relays = 7,
-               .seats = 49,
-               .epoch_length = Seconds{3600}},
+  Scene scene(on_version_4({.honest_nodes = 9,
+                            .honest_relays = 42,
+                            .colluding_nodes = 6,
+                            .colluding_relays = 7,
+                            .seats = 49,
+                            .epoch_length = Seconds{3600}}),
               mix);
   scene.run_epochs(1);
   for (Machine& node : scene.simulation.machines) {

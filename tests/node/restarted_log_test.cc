@@ -83,6 +83,15 @@ TEST_F(RestartedLog, EveryEpochIsExportedWithTheRestartsThatLeadToIt) {
   }
 }
 
+TEST_F(RestartedLog, AnOrphansBlockIsServedThoughItsSealIsLost) {
+  for (const Table table : {Table::kSeal, Table::kOpenings, Table::kVerdict}) chain.archive.values.erase({table, {3}});
+  const auto block = decode<Block>(bytes_of(*get("epochs/3/block").body));
+  EXPECT_EQ(block.body[Section::kReports].front().bytes, orphans_report);
+  EXPECT_EQ(decode<Decision>(bytes_of(*get("epochs/3/decision").body)).header, block.header);
+  EXPECT_EQ(fate_of(orphans_report)["state"], "saved");
+  EXPECT_EQ(get("epochs/4/block").status, HttpStatus::kNotFound);
+}
+
 TEST_F(RestartedLog, ACheckpointVouchesForTheLineAndForNoOrphan) {
   const auto check = [&](std::uint32_t trusted, const Statement& asked) {
     const auto committee = chain.archive.load<CommitteeKeys>(Table::kCommittee, {trusted}).value();

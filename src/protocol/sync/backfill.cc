@@ -42,6 +42,7 @@ void Backfill::on_message(LinkId link, const Message& message) {
     if (decision_ || decision->header.epoch != epoch_ || decision->header.network != network_) return;
     decision->check(network_, committee_);
     decision_ = *decision;
+    if (!holder_) holder_ = link;
     state_.expect(decision->header);
     if (whole_) fetch_.emplace(outbox_, peers_, no_parts_, epoch_, decision->header.hash());
     request_.restart();
@@ -120,7 +121,8 @@ bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
 }
 
 std::vector<Write> Backfill::writes() const {
-  if (!sealed_) return {};
+  if (!sealed_ && !block_) return {};
+  if (!sealed_) return {write_of(Table::kDecision, epoch_, *decision_), write_of(Table::kBlock, epoch_, *block_)};
   std::vector<Write> writes{write_of(Table::kDecision, epoch_, *decision_),
                             write_of(Table::kSeal, epoch_, sealed_->seal)};
   if (!whole_) return writes;

@@ -24,7 +24,7 @@ class Backfill {
   int attempts() const { return request_.attempts() + (fetch_ && !block_ ? fetch_->attempts() : 0); }  // At this piece.
   bool is_whole() const { return whole_; }
   bool is_judged() const { return verdict_.has_value(); }
-  std::vector<Write> writes() const;  // Once it has finished.
+  std::vector<Write> writes() const;  // Once it has finished. Before that, the final block if it has come.
 
  private:
   bool needs_state() const { return whole_ && !has_state_; }

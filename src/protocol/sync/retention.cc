@@ -48,6 +48,7 @@ void Retention::enter(const Context& context) {
 }
 
 void Retention::forget_answers() {
+  orphan_to_seek_ = {};
   asked_.clear();
   awaited_.clear();
   offered_.clear();
@@ -163,6 +164,7 @@ void Retention::advance() {
     repair_.reset();
   }
   if (repair_ && repair_->attempts() > kAttemptsAtAnOrphan && local_.gaps.that_skips(repair_->epoch()) != nullptr) {
+    for (Write& write : repair_->writes()) outbox_.store(std::move(write));
     repair_.reset();
   }
   const bool is_drawn = !peers_.overlay().roles().relays.empty();  // Otherwise it must offer what it holds.
@@ -206,6 +208,18 @@ bool Retention::may_exist(Epoch epoch) const {
   return local_.gaps.may_be_orphan(epoch) && local_.archive.get({Table::kCommittee, term});
 }
 
+// Its only seal may have given receipts and then died. Nobody says that it holds such a block, so a few are asked.
+void Retention::seek_unsealed_orphan() {
+  for (orphan_to_seek_ = std::max(orphan_to_seek_, first_recent()); orphan_to_seek_ < local_.head.epoch;) {
+    const Epoch epoch = std::exchange(orphan_to_seek_, orphan_to_seek_ + 1);
+    if (!local_.gaps.may_be_orphan(epoch) || !may_exist(epoch) || local_.archive.get({Table::kDecision, epoch}))
+      continue;
+    repair_.emplace(outbox_, peers_, local_.archive, epoch, true);
+    outbox_.effects.wake_at = outbox_.now.steady;
+    return;
+  }
+}
+
 // Each neighbour has an equal chance, so one that claims everything gets no more turns for it. Volunteers cost
 // nothing, so they share one chance.
 void Retention::start_repair() {
@@ -217,7 +231,7 @@ void Retention::start_repair() {
   for (const auto& [link, theirs] : volunteered_) add(link, theirs);
   if (offers.size() > 1) offers = {offers[outbox_.random.below(offers.size())]};
   for (const auto& [link, theirs] : offered_) add(link, theirs);
-  if (offers.empty()) return;
+  if (offers.empty()) return seek_unsealed_orphan();
   const auto [holder, epoch] = offers[outbox_.random.below(offers.size())];
   repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder);
   outbox_.effects.wake_at = outbox_.now.steady;

@@ -49,6 +49,7 @@ class Retention {
   void note_what_most_hold();
   void ask_neighbours();
   void start_repair();
+  void seek_unsealed_orphan();
 
   const LocalState& local_;
   Outbox& outbox_;
@@ -65,6 +66,7 @@ class Retention {
   EpochSet held_by_most_;
   EpochSet recent_lacking_;  // Wanted for now, whatever the share.
   std::optional<Backfill> repair_;
+  Epoch orphan_to_seek_;  // The next number to look at, in this epoch.
   SteadyTime next_turn_at_;
 };
 
