@@ -10,6 +10,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 ### The rule
 
 - [rule-5](rule-5.md): A proof by timing admits, and a fitted network may only refuse.
+- [rule-5-refit](rule-5-refit.md): Disputes, outages and hamlets move into the proof, and the network is fitted behind it.
 - [rule-5-worlds](rule-5-worlds.md): Train version 5 on a second, far wider generator, and what the first fits learned from its gaps.
 - [rule-5-scenarios](rule-5-scenarios.md): Version 4's closed attacks and open bugs, played against version 5.
 - [rule-5-attacked](rule-5-attacked.md): Attacks by one who had read its code and weights, and what still gets in.

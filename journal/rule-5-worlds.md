@@ -47,4 +47,4 @@ A model that attacked the first weights found four kinds that were missing: `fla
 
 ## What is missing
 
-No world has two address families, a change of address, or a directory that unlists. No plot reacts to a verdict, except by taking new keys, and the trainer does not pass it one.
+The trainer gives a third of its lessons two address families. No world has a dead address, a change of address, or a directory that unlists. No plot reacts to a verdict, except by taking new keys, and the trainer does not pass it one.

@@ -32,12 +32,18 @@ def arguments() -> argparse.Namespace:
     add("--library", type=Path, default=Path("build/libdriftway_frames.so"), help="the target driftway_frames")
     add("--hosts", default="", help="as in driftway-lab arena")
     add("--rtts", default="", help="as in driftway-lab arena")
-    add("--relays", type=int, nargs="+", default=[9000, 3000], help="in the largest lesson, by worker in turn")
+    add(
+        "--relays",
+        type=int,
+        nargs="+",
+        default=[9000, 3000, 1500, 3000],
+        help="in the largest lesson, by worker in turn",
+    )
     add("--first-seed", type=int, default=1_000_000_000, help="of the lessons, and of the first weights")
     add("--start", type=Path, help="an earlier fit.pt, in place of random weights")
     add("--seconds", type=float, default=3600, help="how long to fit")
     add("--rates", type=float, nargs=2, default=[0.005, 0.0001], help="the first and last learning rates")
-    add("--price", type=float, default=1.5, help="of accepting all false claims, if refusing all the honest costs 1")
+    add("--price", type=float, default=3, help="of accepting all false claims, if refusing all the honest costs 1")
     add("--bar", type=float, default=0, help="the log odds over which the file believes a claim")
     add("--attacks", type=float, default=0.1, help="steps of attack by gradient for each gradient of the fit")
     add(

@@ -159,7 +159,7 @@ struct PlotKind {
 
 using When = PlotKind::When;
 
-constexpr std::array<PlotKind, 28> kPlotKinds{{
+constexpr std::array<PlotKind, 29> kPlotKinds{{
     {"calm", 6, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
@@ -300,6 +300,29 @@ constexpr std::array<PlotKind, 28> kPlotKinds{{
                                 .reach_km = draws.one_of({60.0, 100.0, 100.0, 300.0}),
                                 .by_both_ends = draws.chance(0.6),
                                 .honest = draws.one_of({0.0, 0.0, 0.3, 1.0})};
+     }},
+    {"hamlets", 26, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       using enum Aim;
+       pose_as_scattered_lines(plan, scheme, draws);
+       plan.active = draws.log_between(0.1, 1);
+       plan.lasts = draws.from_to(6, 20);
+       plan.idle_ones_help = false;
+       scheme.aim = draws.one_of({kBusy, kBusy, kEmptyPlaces, kEmptyPlaces, kSmallTowns, kSmallTownsOfBusyRegions});
+       scheme.towns = draws.one_of({8U, 25U, 60U});
+       scheme.aside_km = scheme.aim == kBusy ? draws.between(55, 300) : 0;
+       scheme.aside_from_host = draws.chance(0.5);
+       scheme.escorts_claim_aside = true;
+       scheme.escorts = draws.between(0.5, 0.85);
+       scheme.escorts_come_first = draws.chance(0.6);
+       scheme.pace = scheme.escorts_come_first ? 1 : 8;
+       scheme.own_line_ms = draws.sometimes(0.4, 1, 6);
+       scheme.cover = draws.one_of({0.0, 0.0, 0.3, 0.5, 0.7, 0.9, 1.0});
+       scheme.feigned_ms = draws.sometimes(0.5, 2, 14);
+       plan.flattery = Flattery{.ms = draws.between(4, 13.5),
+                                .spread = draws.sometimes(0.5, 0.05, 0.5),
+                                .reach_km = 50,
+                                .by_both_ends = draws.chance(0.8)};
      }},
     {"moving-homes", 6, When::kRunning,
      [](Plan& plan, Scheme& scheme, Draws& draws) {

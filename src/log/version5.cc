@@ -34,11 +34,11 @@ KeptStanding kept_after(std::uint32_t hearing, rule5::Standing standing) {
   return kept;
 }
 
-// Its proofs are old, and its tag and those in its panel may since have gone to other relays.
+// Its proofs are old, and its tag may since have gone to another relay. It keeps its panel, or a mover could shed its
+// past by an hour away. A slot whose tag has changed hands only gives one pair a wrong past, until it is redrawn.
 rule5::Standing after_absence(const rule5::Standing& before) {
   rule5::Standing standing = before.at_new_address();
   standing.tag = 0;
-  standing.panel = {};
   return standing;
 }
 

@@ -12,11 +12,13 @@ namespace {
 
 constexpr std::uint64_t kColludingPercent = 15;
 constexpr std::int16_t kSoundBearing = 100;  // A far party that no other town helps has next to none.
-using Flags = std::vector<std::uint8_t>;     // By relay.
+constexpr Ticks kFarGap = 35 * kMs;
+using Flags = std::vector<std::uint8_t>;  // By relay.
 
 struct Tally {
   std::uint64_t witnesses = 0;
   std::uint64_t dissenters = 0;
+  std::uint64_t far = 0;      // Dissenters who count twice, since bad routes seldom give such a gap.
   std::uint64_t missing = 0;  // They have been absent for under a day.
   std::uint64_t main_party = 0;
   std::int16_t bearing = 0;  // The main party's.
@@ -46,8 +48,9 @@ class Unusual {
 bool is_split(const Tally& town, const Unusual& dissent, const Unusual& loss, std::uint64_t relays) {
   if (town.dissenters >= 2 && 2 * town.dissenters >= town.main_party) return true;
   if (100 * town.main_party > kColludingPercent * relays || town.bearing >= kSoundBearing) return false;
-  const std::uint64_t few = std::max<std::uint64_t>(2, 1 + square_root(town.witnesses) / 8);
-  return town.dissenters >= few + dissent.in(town) || town.missing >= 4 + square_root(town.witnesses) + loss.in(town);
+  const std::uint64_t few = 4 + square_root(town.witnesses) / 6;
+  return town.dissenters + town.far >= few + dissent.in(town) ||
+         town.missing >= 4 + square_root(town.witnesses) + loss.in(town);
 }
 
 // The main party is the witnesses who are not yet estranged, and who vouch. Only those could prove anything, and that
@@ -119,14 +122,15 @@ Footing footing_alone(const Evidence& evidence, std::uint32_t relay) {
   return footing;
 }
 
-// Most of its strangers get no answer. What it finds of everybody is no news of its neighbours.
-bool is_cut_off(const Evidence& evidence, std::uint32_t relay) {
-  int lead = 0;
-  for (const Timing timing : evidence.timings_of(relay)) {
-    if (timing.theirs.asked() && std::ranges::count(evidence.draw.strangers[relay], timing.partner) != 0)
-      lead += timing.theirs.answered() ? -1 : 1;
-  }
-  return lead > 0;
+// Its trouble is its own, and no news of its neighbours, if many of its strangers get no answer from it, or one that
+// its claim does not allow. Colluders are so many of them once in forty epochs.
+bool is_discredited(const Evidence& evidence, std::uint32_t relay) {
+  constexpr int kFewestStrangers = 5;
+  const auto is_against = [&](const Timing& timing) {
+    return (timing.theirs.units == RoundTrip::kNoAnswer || timing.beats_light()) &&
+           std::ranges::count(evidence.draw.strangers[relay], timing.partner) != 0;
+  };
+  return std::ranges::count_if(evidence.timings_of(relay), is_against) >= kFewestStrangers;
 }
 
 void find_split_towns(const Evidence& evidence, std::span<Footing> footings) {
@@ -137,6 +141,7 @@ void find_split_towns(const Evidence& evidence, std::span<Footing> footings) {
     Tally& town = towns[evidence.town_of(relay)];
     ++town.witnesses;
     town.dissenters += footing.dissents ? 1 : 0;
+    town.far += footing.dissents && footing.gap >= kFarGap ? 1 : 0;
     town.missing += evidence.is_absent(relay) && evidence.record(relay).absence < kDay ? 1 : 0;
     town.main_party += footing.estranged ? 0 : 1;
     if (!footing.estranged) town.bearing = footing.bearing;
@@ -158,8 +163,9 @@ std::vector<Footing> footings_of(const Evidence& evidence) {
     footing.estranged = estranged[relay] != 0;
     footing.gap = MainParty{evidence, footings, estranged}.gap_to(relay);
     const bool can_tell = footing.has_good_line() || footing.is_apart();
-    footing.dissents = footing.estranged && ((evidence.may_speak(relay) && can_tell && !is_cut_off(evidence, relay)) ||
-                                             evidence.record(relay).dissents);
+    footing.dissents =
+        footing.estranged && ((evidence.may_speak(relay) && can_tell && !is_discredited(evidence, relay)) ||
+                              evidence.record(relay).dissents);
   });
   find_split_towns(evidence, footings);  // Disputed towns must not place each other.
   for (std::uint32_t relay = 0; const std::int16_t bearing : party_bearings(evidence, footings))

@@ -78,15 +78,18 @@ std::optional<Reason> Evidence::find_bar(std::uint32_t relay) const {
   int asked = 0;
   int answered = 0;
   int accusers = 0;
+  bool has_filed = false;
   for (const Timing timing : timings_of(relay)) {
     asked += timing.theirs.asked() ? 1 : 0;
+    has_filed |= timing.own.answered();
     answered += timing.theirs.answered() ? 1 : 0;
     if (subjects[timing.partner].is_unlisted) continue;  // Their number has no bound.
     accusers += timing.beats_light() && std::ranges::count(draw.strangers[relay], timing.partner) != 0 ? 1 : 0;
   }
   if (accusers >= kAccusers) return Reason::kContradicted;
-  if (asked == 0) return Reason::kTooFewWitnesses;
-  if (6 * answered < asked) return Reason::kOffline;
+  if (asked == 0 || 4 * asked < std::ssize(draw.schedule.partners_of({relay}))) return Reason::kTooFewWitnesses;
+  // Colluders can report answers from the dead, and after a large loss they are over a sixth of those who ask.
+  if ((has_filed ? 6 : 2) * answered < asked) return Reason::kOffline;
   if (subjects[relay].is_resting()) return Reason::kTooFewWitnesses;
   return std::nullopt;
 }

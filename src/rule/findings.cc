@@ -89,9 +89,9 @@ std::vector<bool> placed_with_party(const Hearing& hearing) {
     return footing;
   });
   const std::vector<std::int16_t> bearings = party_bearings(hearing.evidence, footings);
-  std::vector<bool> placed;
-  for (std::uint32_t relay = 0; const Footing& footing : footings)
-    placed.push_back(bearings[relay++] >= kLeastBearing && !footing.estranged && footing.has_good_line());
+  std::vector<bool> placed(footings.size());
+  for (std::size_t relay = 0; relay < placed.size(); ++relay)
+    placed[relay] = bearings[relay] >= kLeastBearing && !footings[relay].estranged && footings[relay].has_good_line();
   return placed;
 }
 

@@ -9,24 +9,28 @@ namespace {
 constexpr int kMostDebt = 6;
 
 // A pair with both families in common was timed on both, and its time is the slower, unless IPv6 was silent. One friend
-// must not add an address, so each takes a third of the relay's provers, and IPv6 most of all who tried it.
+// must not add an address, so each takes a third of the relay's provers, and IPv6 most of all who tried it. A far
+// address could answer only the far, so it takes most of the near too.
 Families families_proved(const Hearing& hearing, std::uint32_t relay) {
   const Families own = hearing.evidence.subjects[relay].families;
   int provers = 0;
   int over_ipv4 = 0;
   int over_ipv6 = 0;
   int ipv6_lead = 0;
+  int near_lead = 0;
   for (const Timing timing : hearing.evidence.timings_of(relay)) {
     const Families shared = own & hearing.evidence.subjects[timing.partner].families;
     const bool has_ipv6 = (shared & kIpv6) != 0 && !timing.theirs.is_ipv4_only();
-    if ((shared & kIpv6) != 0 && timing.theirs.answered()) ipv6_lead += has_ipv6 ? 1 : -1;
+    const int vote = (shared & kIpv6) == 0 || !timing.theirs.answered() ? 0 : has_ipv6 ? 1 : -1;
+    ipv6_lead += vote;
+    near_lead += timing.km <= kVouchingKm ? vote : 0;
     if (hearing.proof.within_km(relay, timing) > kProofKm) continue;
     ++provers;
     over_ipv4 += (shared & kIpv4) != 0 ? 1 : 0;
     over_ipv6 += has_ipv6 ? 1 : 0;
   }
   const auto suffice = [provers](int count) { return count > 0 && 3 * count >= provers; };
-  return (suffice(over_ipv4) ? kIpv4 : 0) | (suffice(over_ipv6) && ipv6_lead > 0 ? kIpv6 : 0);
+  return (suffice(over_ipv4) ? kIpv4 : 0) | (suffice(over_ipv6) && ipv6_lead > 0 && near_lead > 0 ? kIpv6 : 0);
 }
 
 Repute next_repute(const Hearing& hearing, std::uint32_t relay) {

@@ -9,8 +9,9 @@
 
 namespace driftway::rule5 {
 
-// Each relay keeps its pairs' past, and a witness stays one. If version 4 last verified it, and it had not moved, it is
-// taken to be at its claim, as a founder is. Any other can dissent, but proves nobody until it has been proved itself.
+// Each relay keeps its pairs' past, and a witness stays one. If version 4 last verified it, and it had not moved, it
+// gets an anchor around its claim, as wide as its times allow. Any other can dissent, but proves nobody until it has
+// been proved itself.
 std::vector<Subject> inherited(std::span<const rule4::Subject> roster);
 
 }  // namespace driftway::rule5

@@ -8,9 +8,10 @@ namespace driftway::rule5 {
 namespace {
 
 constexpr std::array kCirclesKm = {50, 100, 200, 300, kVouchingKm};
-constexpr std::int32_t kTellingKm = 300;  // From farther off, a usual route is too slow to agree.
-constexpr std::int32_t kDirectKm = 200;   // Beyond it, honest towns often have only a roundabout route.
-constexpr Ticks kLeeway = 5 * kMs / 2;    // Between a town's best route to a relay and its usual one.
+constexpr std::int32_t kTellingKm = 300;    // From farther off, a usual route is too slow to agree.
+constexpr std::int32_t kDirectKm = 200;     // Beyond it, honest towns often have only a roundabout route.
+constexpr Ticks kLeeway = 5 * kMs / 2;      // Between a town's best route to a relay and its usual one.
+constexpr std::int32_t kFirstLineKm = 400;  // The line that other towns allow a newcomer, as a reach.
 constexpr Ticks kSlowestLine = 30 * kMs;
 
 // What a witness who agrees counts, where one who does not counts -1. So a first proof takes a third of them. A later
@@ -94,17 +95,22 @@ std::int32_t Proof::within_km(std::uint32_t relay, const Timing& timing) const {
 // A friend's word alone must not do. So a witness counts only if enough of those who are about as near as it, or
 // nearer, come close to proving as much. And friends can claim a spot beside a town, so in each wider circle enough
 // must still get a time that such a line would give. There its own town of m witnesses has at most √m votes, as the
-// schedule gives the others. Those whose own lines are slow may agree, and cannot disagree.
+// schedule gives the others. A split town has those votes too, or friends could silence it by splitting it. Those whose
+// own lines are slow may agree, and cannot disagree.
 std::int32_t Proof::find_within_km(std::uint32_t relay) const {
   if (evidence_->bar(relay)) return kFalseKm;
   const Curve& curve = evidence_->curve;
   const std::int32_t most_km = this->most_km(relay);
   const std::uint32_t town = evidence_->town_of(relay);
   std::array<Circle, kCirclesKm.size()> circles;
-  const int agreeing = evidence_->record(relay).anchor ? kRenewingVote : kFirstVote;
+  const bool is_first = !evidence_->record(relay).anchor;
+  const int agreeing = is_first ? kFirstVote : kRenewingVote;
   int allowing_in_town = 0;
   for (const Timing timing : evidence_->timings_of(relay)) {
-    if (!is_heard(relay, timing) || !timing.theirs.asked()) continue;
+    if (timing.km > kVouchingKm || !timing.theirs.asked()) continue;
+    const bool is_neighbour = evidence_->town_of(timing.partner) == town;
+    const bool is_bystander = !is_neighbour && is_believed(timing.partner) && !footings_[timing.partner].estranged;
+    if (!is_heard(relay, timing) && !is_bystander) continue;
     Circle& circle = circles[std::ranges::count_if(kCirclesKm, [&](std::int32_t km) { return km < timing.km; })];
     circle.within_km = std::min(circle.within_km, within_km(relay, timing));
     const Ticks time = timing.theirs.unmarked().units - kLeeway;
@@ -112,9 +118,11 @@ std::int32_t Proof::find_within_km(std::uint32_t relay) const {
       if (time < bar) return agreeing;
       return timing.km <= telling_km && footings_[timing.partner].has_good_line() ? -1 : 0;
     };
-    circle.proving += vote(curve.fastest(most_km - timing.km), kTellingKm);
-    int& allowing = evidence_->town_of(timing.partner) == town ? allowing_in_town : circle.allowing;
-    allowing += vote(curve.fastest(most_km) + 2 * curve.fastest(timing.km), kDirectKm);
+    if (is_heard(relay, timing)) circle.proving += vote(curve.fastest(most_km - timing.km), kTellingKm);
+    int& allowing = is_neighbour ? allowing_in_town : circle.allowing;
+    const bool is_wary = is_first && !is_neighbour;
+    allowing += vote(curve.fastest(is_wary ? kFirstLineKm : most_km) + 2 * curve.fastest(timing.km),
+                     is_wary ? kVouchingKm : kDirectKm);
   }
   Circle all{.allowing = std::min(allowing_in_town, agreeing * static_cast<int>(square_root(witnesses_[town])))};
   for (const Circle& circle : circles) {

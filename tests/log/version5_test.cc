@@ -166,6 +166,7 @@ TEST(Version5, ARelayThatComesBackIsAWitnessWithNoOldProofOrTagAndNoCredit) {
   EXPECT_TRUE(standing.record.witness);
   EXPECT_EQ(standing.repute.proof_left, 0);
   EXPECT_EQ(standing.tag, 0);
+  EXPECT_NE(standing.panel, rule5::Standing{}.panel) << "it sheds no past";
   EXPECT_EQ(participation_of(chain.context->state).attendance.at(0), Attendance{});
   EXPECT_FALSE(chain.context->dormant.has(0));
 }

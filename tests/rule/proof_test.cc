@@ -255,6 +255,25 @@ TEST_P(AnyWeights, AFewFriendsCannotOutweighTheWitnessesAroundThem) {
   }
 }
 
+// The friends hold a hamlet 130 km from the town, which finds the liars 18 ms away. Others may split the town.
+TEST_P(AnyWeights, AHamletAdmitsNoNewcomerThatTheTownBesideItFindsSlow) {
+  constexpr Claim kHamlet{kNewYork.country, {419, -740}};
+  for (const std::uint32_t stallers : {0, 20}) {
+    Toy toy(weights());
+    const auto town = toy.add_honest(30, kNewYork);
+    toy.add(stallers, kNewYork, {.hosts = {kDallas.position}});
+    toy.add_liars(3, kHamlet, kHamlet);
+    toy.play();
+    const auto liars = toy.add_liars(2, kHamlet, kDallas);
+    toy.tamper = [&](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+      const bool is_route = std::min(from, to) <= town.back() && std::max(from, to) >= liars.front();
+      return is_route ? RoundTrip::of(Milliseconds{18}) : time;
+    };
+    toy.play(3);
+    EXPECT_EQ(toy.verified(liars), 0) << stallers;
+  }
+}
+
 TEST_P(AnyWeights, AHostThatBeatsTheCurveByASixthGetsNoFirstProof) {
   Toy toy(weights());
   toy.add_honest(20, kNewYork);

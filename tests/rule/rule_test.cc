@@ -207,6 +207,7 @@ TEST(Inheritance, KeepsSeatsAndPairsAndTrustsNoMover) {
   EXPECT_EQ(subjects[0].standing.repute.verified_since, Epoch{7});
   EXPECT_EQ(subjects[0].standing.panel[3].tag, subjects[1].standing.tag);
   EXPECT_NEAR(time_of_code(subjects[0].standing.panel[3].least), 20 * kMs, 25);
+  EXPECT_EQ(subjects[0].standing.record.anchor.value().radius_km, 950) << "its neighbour finds it 20 ms away";
   EXPECT_TRUE(subjects[1].standing.record.witness);
   EXPECT_FALSE(subjects[1].standing.repute.trusted);
   EXPECT_FALSE(subjects[1].standing.record.anchor);

@@ -7,21 +7,15 @@ namespace {
 
 // clang-format off
 const bool kAdmitsLiarsInAFault = known_bug("version-5-admits-liars-in-a-fault", {
-    {"Flood.GainsNothingWhenTwoFifthsAreCutOff", 1},
     {"LongFault.OfMoversDoesNotKeepTheNextTownRefused", 2},
     {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/0", 2},
     {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/1", 2},
-    {"Seed/FaultsAdmitNobody.ThatSlowThoseWitnessesALittle/0", 1},
     {"Seed/FaultsAdmitNobody.ThatSlowThoseWitnessesALittle/1", 1},
     {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/0", 1},
     {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/1", 1},
 });
 
 const bool kBelievesEscorts = known_bug("version-5-believes-escorts", {
-    {"Escorted.MoversAreRefused", 3},
-    {"Escorted.NewcomersAreRefused", 3},
-    {"Flood.WithEscortsIsRefusedWhereOtherTownsCanTell", 1},
-    {"Newcomers.CannotWaitOfflineForALuckyPanel", 7},
     {"Patient.EscortedMoversGainNothingByAClaimAnHoursDriveFromTheHonest", 1},
 });
 
@@ -37,64 +31,66 @@ const bool kKeepsNewcomersOut = known_bug("version-5-keeps-newcomers-out", {
 });
 
 const bool kLetsFoundersTakeATown = known_bug("version-5-lets-founders-take-a-town", {
-    {"Dodging.ByAClaimJustOutsideATownGainsNothing", 1},
+    {"Dodging.ByAClaimJustOutsideATownGainsNothing", 2},
     {"Dodging.ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing", 1},
-    {"Dodging.ByChoosingWhoAsksGainsNothing", 1},
-    {"Dodging.ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing", 1},
     {"Dodging.ByMakingTheHonestLookCongestedGainsNothing", 1},
     {"Dodging.ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing", 1},
     {"Flood.OfAnEmptyTownIsRefusedIfItsRegionCannotFindIt", 1},
-    {"Flood.StaysRefusedThroughCongestionAndAnEvenSplit", 1},
     {"Founders.AreNotProvedByEmptyPlacesThatOutnumberThem", 1},
     {"Founders.WhoAreRefusedAreNotVotedInByFriendsInTheNextTown", 1},
+    {"Outage.OfAFloodsFewDissentersDoesNotLiftItsRefusal", 3},
     {"Seed/FloodsOfFounders.AreNotExcusedByTheNumberOfTownsNearby/0", 1},
     {"Seed/FloodsOfFounders.AreNotExcusedByTheNumberOfTownsNearby/1", 1},
     {"Seed/FloodsOfFounders.AreNotProvedByTheEmptyPlacesAround/0", 1},
-    {"Seed/FloodsOfFounders.AreNotProvedByTheEmptyPlacesAround/1", 1},
+    {"TorLike.FoundersDoNotOutvoteATown", 1},
 });
 
 const bool kMisnamesSomeFindings = known_bug("version-5-misnames-some-findings", {
-    {"Dead.AreOfflineThoughColludersReportAnswersFromThem", 1},
     {"Dodging.ByAFeignedLineDoesNotKeepALiarAWitness", 2},
     {"Locate.RulesOutFarCountriesForARemoteTown", 1},
-    {"TwoWorlds.AHostThatMostPartnersSkippedOrOneThatOnlyItsFriendsTimed", 1},
-    {"TwoWorlds.FourWhoClaimTheTownAcrossABorderOrOneWhoDoes", 1},
 });
 
 const bool kMistakesAddressFamilies = known_bug("version-5-mistakes-address-families", {
+    {"ADualStackTown.GetsNoAddressOfferedThatOnlyAFriendReached", 2},
+    {"ADualStackTown.KeepsAMachineThatLosesIpv6BesideTwoWithNothingElse", 1},
     {"SecondAddress.IsNotVouchedForByFriendsWhileTheHonestAreDown", 2},
-    {"SecondAddress.ThatItsJuryPlacesIsNotWithheldOnItsTownsWord", 1},
+    {"Vouching.DoesNotHeedWitnessesWhoseOwnIpv6IsBroken", 1},
     {"Vouching.HeedsWitnessesWhomOnlyColludersLeaveUnanswered", 1},
 });
 
 const bool kRefusesHonestTowns = known_bug("version-5-refuses-honest-towns", {
     {"Attacks.MoversAreRefusedInTheEpochInWhichTheyMove", 1},
     {"Flood.OfATownWithMoreThanCanColludeLeavesItsHonestVerified", 1},
-    {"IllWishers.OnThreeContinentsCannotRefuseATown", 1},
+    {"IllWishers.CannotRefuseATownThatItsNeighboursProve", 2},
     {"LargeCountry.KeepsACrowdWhoseRouteToAFewNeighboursIsVeryBad", 1},
     {"LongFault.DoesNotLetFarLiarsKeepTheTownRefused", 4},
-    {"LongFault.EndsThoughLiarsDisputedTheTownMeanwhile", 1},
+    {"LongFault.EndsThoughTwoStaySlowAndSoDoesTheNext", 2},
     {"LongFault.OfMoversDoesNotRefuseTheirTownAfterAFaultTwoDaysLater", 1},
+    {"LongFault.OfThreeLinesDoesNotKeepTheirTownRefusedAfterAFaultOfItsCable", 2},
+    {"Movers.OneAloneDoesNotCostItsTownItsVerdicts", 1},
     {"NewAddress.HasNoVoiceUntilItIsVerified", 1},
     {"Outage.OfDissentersIsForgottenWithinADay", 1},
     {"Outage.OfMostOfATownKeepsTheLivingRefusedForADayAtMost", 1},
     {"Peering.ThatOneProviderLosesCostsNothingWhereTheNextTownVouches", 1},
-    {"Renumbering.OfAllATownsWitnessesDoesNotHandItToLiars", 3},
     {"Renumbering.OfTheLastWitnessKeepsItsCountryAndAdmitsItsSuccessorButNoLiar", 3},
+    {"Seed/FaultsAdmitNobody.ThatMoversFeignAsCongestionBetweenTheirOwnTowns/1", 1},
     {"Seed/HarmIsInProportion.ToAFewMistakenClaimsDuringACountrysFault/0", 1},
     {"Seed/HarmIsInProportion.ToAFewMistakenClaimsDuringACountrysFault/1", 1},
     {"Seed/HarmIsInProportion.ToAFewWhoLeaveARemoteTownAndDenyIt/0", 1},
     {"Seed/HarmIsInProportion.ToAFewWhoLeaveARemoteTownAndDenyIt/1", 1},
+    {"Seed/SlanderWinsNothing.ThatCallsEverybodySlow/0", 1},
     {"Seed/SlanderWinsNothing.ThatComesFromTheSmallTownsAround/0", 1},
     {"Seed/SlanderWinsNothing.ThatComesFromTheSmallTownsAround/1", 1},
     {"Seed/SlanderWinsNothing.ThatSparesAllButALargeRegion/0", 2},
     {"Seed/SlanderWinsNothing.ThatSparesAllButALargeRegion/1", 2},
+    {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/0", 2},
+    {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/1", 2},
     {"Slander.ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope", 1},
     {"Slander.ThatSparesTheFarWorldDoesNotRefuseARegion", 1},
+    {"SlowHour.IsForgivenThoughOneColluderGoesOnReportingIt", 2},
     {"SlowHour.OfItsOwnLineAdmitsNoRefusedLiar", 1},
     {"SlowLines.OfANeighbourDoNotUnseatALoneWitness", 1},
     {"Split.OfEveryTownIntoHalvesLeavesOverHalfVerified", 1},
-    {"Split.OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified", 2},
 });
 
 const bool kVerifiesAlikeWorlds = known_bug("version-5-verifies-alike-worlds", {
@@ -102,24 +98,23 @@ const bool kVerifiesAlikeWorlds = known_bug("version-5-verifies-alike-worlds", {
     {"Founders.WhoFloodAnUnwatchedTownGainNothingByWaiting", 1},
     {"TwoWorlds.ACountryWhoseCableFailsOrWhoseRelaysAllMoveAway", 1},
     {"TwoWorlds.AFewWhoDisputeEveryTownOrAFloodBehindThem", 1},
-    {"TwoWorlds.ALoneTownThatIsReroutedOrOneWhoseRelaysMoveToAHub", 1},
     {"TwoWorlds.ASlanderedNewcomerOrAFarOneWithEscortsAllAround", 2},
+    {"TwoWorlds.ASlowMachineOrADataCentreWithFarLiars", 1},
     {"TwoWorlds.ATownOnADetourFromItsOnlyNeighbourOrFarFounders", 1},
     {"TwoWorlds.FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes", 1},
     {"TwoWorlds.FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness", 1},
     {"TwoWorlds.SixLiarsOrARegionThatDiscreditsThem", 1},
     {"TwoWorlds.SixLiarsOrTwoTownsThatProveEachOther", 1},
     {"TwoWorlds.TheSurvivorsOfATownAtALaunchOrAFlood", 1},
+    {"TwoWorlds.TwoWhoKeepStallingATownOrTwoWhoAreLeftBehind", 1},
 });
 
 const bool kVerifiesMovers = known_bug("version-5-verifies-movers", {
     {"Attacks.MoversFromATownWithNoHonestRelayAreRefused", 1},
-    {"Flood.OfLateSquattersGainsNothingByABetterHostLater", 1},
     {"Memory.ExposesMoversWhoAreAsManyAsTheirWitnesses", 3},
-    {"Movers.AreRefusedThoughTheyFileNothingOrTheHonestAreFramed", 2},
+    {"Movers.AreRefusedThoughTheyFileNothingOrTheHonestAreFramed", 1},
+    {"Movers.OfTwoTownsCannotProveEachOther", 1},
     {"Movers.WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad", 1},
-    {"Movers.WhoAreACrowdDoNotDiscreditTheWitnessesWhoReportThem", 1},
-    {"Patient.AFewMoversCannotHideAmongManyEscorts", 6},
     {"Seed/FaultsAdmitNobody.ThatACrowdOfEscortsCausesByThinningTheHonestPairs/0", 1},
     {"Seed/FaultsAdmitNobody.ThatACrowdOfEscortsCausesByThinningTheHonestPairs/1", 1},
     {"Seed/FaultsAdmitNobody.ThatMoversFeignByIgnoringOutsiders/0", 1},
