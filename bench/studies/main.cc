@@ -13,6 +13,7 @@ void write_study(const Case& which, Epoch epoch, const std::filesystem::path& fo
   StudyState state{kNewestRules};
   const std::vector<Finding> last = play(plot, rule, epoch - 1, [&](const Round& round) {
     std::vector<KeptStanding> standings;
+    standings.reserve(rule.state.auditees.size());
     for (const Auditee& each : rule.state.auditees) standings.push_back(each.standing);
     state.after.record(round.roster, standings);
   });
