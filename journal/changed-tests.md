@@ -254,7 +254,7 @@ A model that did not write that change checked it, and asked for the first test'
 
 ## Version 5 and the restart, on real nodes
 
-Nobody else has checked these yet.
+A model that wrote none of these read the difference from 818f8d64. It agrees with each row, and adds the next section.
 
 | Test | Change |
 |---|---|
@@ -265,3 +265,17 @@ Nobody else has checked these yet.
 | `faults.offers` | Version 5 places a relay 120 km from its witnesses as closely as they are. It is now 290 km away. |
 | `faults.health.a_checkpoint_that_lies_beyond_the_log` | Weaker: for a stopped node `doctor` only warns, since a restart puts the epochs' numbers ahead of the calendar. It still fails once the node runs. |
 | `Joins.AnywhereHaveThePreviewedStatusInWildWorlds` | Weaker: version 5 gives 102 of 120 on its seeds, where the floor was 106. On unseen seeds the two versions are alike. |
+
+### In the simulator and the lab
+
+Some 20 tests of `tests/lab_sim` were moved to version 4 with their demands unchanged. The judge ran all but the one with 30,000 relays on version 5. None failed there by a fork or a lost report.
+
+| Tests | Judgement |
+|---|---|
+| Two of `Tickets`, on images of a node without seats | **Weakened,** since such a store now pledges and endorses. They are back on version 5, with as many images, but with no more relays down or doubled at once than the gate allows. Nobody else has checked that. |
+| Seven of `AddARelay`, `TakeIn` and `Tickets`, in which a joiner gets a seat, and `Colluders.FListsThatNameALateReport…` | **Less is covered.** Their set-up fails on version 5, and they have no counterpart there. |
+| `LostTickets.OfAWholeCommittee…`, `CatchingUp.EveryNodeServesTheLatest…`, `CatchingUp.ACrowdOfSlowNodes…` | **The promise is weaker** on version 5, which waits for pledges. The second fails there even with 63% alive. |
+| `Partitions.OnlyTheSideWithAQuorum…` | **Looser:** its partition no longer spans a handover, where version 5 would give its 29% of colluders over f seats. |
+| `TwinTest` | Its fault is larger and it counts new proofs, since a proof now lasts. It shows the same. |
+| `faults.egress` | The check that `relaunch` goes around no proxy went with it. `restart` has the same guard, and no such check. |
+| The rest | As strict |

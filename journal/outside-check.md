@@ -147,3 +147,38 @@ No run showed a fork, a second verdict or a lost `saved`. All nodes agreed withi
 The first storms of `old-genesis` and `back-and-forth`, at two faults an epoch, left no quorum for much of the time, and so sealed few epochs beside the release. They now have 1.3. `back-and-forth` was not run again at that rate.
 All 24 plants of details were caught in its record. In that of `everything` one is not, since its promise is checked only where the directory never changes.
 The other scenarios were not run, nor was the history check, whose `liars-upgrade` no longer waits for a notice unless this build has newer rules.
+
+## Version 5 and the restart
+
+A model that wrote none of the product added three scenarios, and taught the checker and `examples/verify.py` the gaps in a log. Each run had seed 1 and a build of 5edbe367 with `-O1`. Three to six ran at once, on five cores of a machine with a load of 60 to 140.
+No run showed a fork, a second verdict or a lost `saved`. All nodes agreed within 11 s of each healing. The rule's weights and the restart have changed since, and these runs were not repeated.
+
+| Scenario | Epochs | Faults | Restarts, orphans | Result |
+|---|---|---|---|---|
+| `switch`, from 0.4.0 and version 4 | 63 | 52 | | Passed |
+| `everything` | 68 | 61 | | Passed. All 33 plants were caught. |
+| `lost-provider` | 39 | 3 | | Passed |
+| `restart` | 49 | 8 | 1, 0 | Every survivor had a verdict 1.35 to 1.41 epochs after the command. **One violation,** by the check's own error: it asked for the round trips of an evicted relay. |
+| `restart-returns` | 111 | 18 | 5, 3 | **Failed,** on `explain` and `status`. Of 11 plants 10 were caught. The other altered nothing, and was caught once it did. |
+| `restart-crashes` | 88 | 54 | 3, 2 | **Failed,** on `explain` and `held`. |
+| The history check's `liars-crashes` | 23 | | | Passed |
+
+- **`explain`** listed an orphan's finding in the relay's past, where `history` calls that epoch skipped. That is mended.
+- **`status`** exited with 0 once, in the instant between sealing an old epoch and opening the next, which was overdue. That is not mended, and the check still demands it.
+- **`held`** had no verdict for 0.3 s. A new store had skipped to an orphan, learnt of the restart, and had yet to fetch the base. An orphan may not be served as the newest, so the check now excuses just that. Nobody else has judged the change.
+- Only one orphan held a client's saved report, so the cut now waits for one. The later faults of `restart` lasted no time, and now last.
+
+### Trying to fork it
+
+The code was read against the model: tickets and restored disks, the first state of version 5, records on records and on orphans, departed keys, the order of syncs and sends, the scopes of signatures, and the client's trust in a former committee. That found no fork.
+`restart-returns` puts every endorser back on a backup and lets the old committee return, which sealed nothing more. Two other faults were found by reading, and then shown in the simulator:
+
+- The only node with an epoch's seal gave receipts and died, and the survivors called those reports `skipped`. They now answer from the final block.
+- [Lost disks stop the log for good](bugs/lost-disks-without-seats-stop-the-log.md), though no seat lost one.
+
+A report that a program signs outside its node can pledge, whatever the node has endorsed. formats.md now forbids that, but no node refuses one.
+
+### Where the manual was not enough
+
+`verify.py` followed real restarts at its first try. It cannot follow one from the last epoch of version 4, since that electorate is defined only in the source, and it fails closed there.
+The manual left open whether candidates are cut before or after the shuffle, and its steps overshot the receipt of an orphan that began a term by a record. Both are now said.

@@ -1,5 +1,7 @@
 #include "explain/epoch_accounts.h"
 
+#include "log/gaps.h"
+
 namespace driftway {
 
 // What it only passes through is read before the rule runs, and so does not add to that peak of memory.
@@ -20,7 +22,9 @@ EpochAccounts::EpochAccounts(const std::shared_ptr<const Network>& network, Stat
 }
 
 void EpochAccounts::read_history(const Archive& archive) {
+  const Gaps gaps = Gaps::of(archive);
   for (Epoch past = history_from(epoch()); past <= epoch(); past = past + 1) {
+    if (past != epoch() && gaps.that_skips(past) != nullptr) continue;  // An orphan is in no other epoch's past.
     const std::optional<Verdict> verdict = archive.load<Verdict>(Table::kVerdict, past);
     if (!verdict) continue;
     std::vector<ShortFinding>& findings = history_[past];

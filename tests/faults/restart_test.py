@@ -235,6 +235,9 @@ class RestartTest(RestartableNetwork):
         for node in (members[0], others[0]):
             summary = node.get(f"/v1/epochs/{stalled}")
             promise((summary["verdict"], summary["skipped_by"]) == (orphan["verdict"], first), str(summary))
+        explained = json.loads(run(PROGRAM, "explain", "n1r0", "--node", members[0].url, "--format", "json"))
+        past = [line["epoch"] for line in explained["history"]]
+        promise(stalled - 1 in past and stalled not in past, f"the orphan {stalled} counts as a relay's past: {past}")
         log = ["--genesis", self.genesis, "--node", others[0].url, "--epoch", stalled, "--format", "summary"]
         recomputed = attempt(PROGRAM, "recompute", *log)
         promise(orphan["verdict"] in recomputed.stdout and "orphan" in recomputed.stderr, recomputed.stderr)

@@ -189,6 +189,7 @@ def held(log: Sealed) -> None:
             epoch = parsed(exchange.body).get("epoch", -1)
             if exchange.store in shown and (exchange.status != 503 or exchange.path.endswith("held")):
                 holds = log.may_follow(shown[exchange.store], epoch)
+                holds |= epoch < 0 and shown[exchange.store] in log.orphans  # A new store may have had no other.
                 expect(
                     "Latest: a store that had a verdict still serves one", holds, f"{exchange} {exchange.body[:99]!r}"
                 )

@@ -20,23 +20,16 @@ from sealed import Sealed, parsed
 EPOCH_AT, BLOCK_AT = 32, 36  # In a statement.
 
 LOG = Sealed(Record.load(Path(sys.argv[1])), Results())
-
-
-def is_plain_orphan(epoch: int) -> bool:
-    """Its committee would also serve the next."""
-    return epoch in LOG.orphans and (epoch + 1) % LOG.terms[0].term_epochs != 0
-
-
-SAVED = next(each for each in answers(LOG.record, "", b'"saved"') if is_plain_orphan(parsed(each.body)["epoch"]))
+SAVED = next(each for each in answers(LOG.record, "", b'"saved"') if parsed(each.body)["epoch"] in LOG.orphans)
 ORPHAN = parsed(SAVED.body)["epoch"]
 FIRST = min(first for first in LOG.restarts if first > ORPHAN)
 
 
-def seal_as(epoch: int, sealers_epoch: int) -> Callable[[Record], None]:
-    """A node serves a seal of another block, by the committee of `sealers_epoch`."""
+def seal_as(epoch: int) -> Callable[[Record], None]:
+    """A node serves a seal of a new block, by that epoch's committee."""
 
     def plant(record: Record) -> None:
-        real, term = answers(record, f"/{sealers_epoch}/seal")[0], LOG.checkpoint(sealers_epoch)
+        real, term = answers(record, f"/{ORPHAN}/seal")[0], LOG.checkpoint(epoch)
         statement = bytearray(verify.Reader(real.body).bytes_of(verify.Statement))
         struct.pack_into("<I", statement, EPOCH_AT, epoch)
         statement[BLOCK_AT] ^= 1
@@ -51,9 +44,10 @@ def seal_as(epoch: int, sealers_epoch: int) -> Callable[[Record], None]:
 
 
 def go_on_past_the_orphan(record: Record) -> None:
+    """The old side shows the new committee's epochs while it is still cut off."""
     for exchange in answers(record, "/status"):
         if parsed(exchange.body)["epoch"] == ORPHAN + 1:
-            exchange.body = edited(exchange.body, epoch=ORPHAN + 2)
+            exchange.body = edited(exchange.body, epoch=FIRST + 2)
 
 
 def drop_an_endorsement(record: Record) -> None:
@@ -69,7 +63,7 @@ def call_saved_skipped(record: Record) -> None:
 
 
 def never_fetch_the_orphan(record: Record) -> None:
-    for exchange in answers(record, "", SAVED.body):
+    for exchange in answers(record, parsed(SAVED.body)["hash"]):
         if exchange.node != SAVED.node:
             exchange.body = edited(exchange.body, state="skipped", receipt=None)
 
@@ -102,8 +96,8 @@ def endorse_unasked(record: Record) -> None:
 
 
 PLANTS: plants.Plants = {
-    "No fork: one sealed statement an epoch": seal_as(FIRST, FIRST),
-    "No fork: a replaced committee seals at most one more epoch": seal_as(ORPHAN + 1, ORPHAN),
+    "No fork: one sealed statement an epoch": seal_as(FIRST),
+    "No fork: a replaced committee seals at most one more epoch": seal_as(ORPHAN + 1),
     "No fork: a side with under 60% seals at most one epoch": go_on_past_the_orphan,
     "No fork: a restart has 60% and a fair draw": drop_an_endorsement,
     "Saved: no store forgets a seal or a fate": call_saved_skipped,

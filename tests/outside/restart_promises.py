@@ -11,7 +11,7 @@ def gaps(log: Sealed) -> None:
     expect = log.results.expect
     shown = {parsed(each.body)["epoch"] for each in log.answers["status"]}
     for first, restart in log.restarts.items():
-        beyond = [epoch for epoch in log.statements if restart.stalled < epoch < first]
+        beyond = [epoch for epoch in [*log.statements, *log.unsealed] if restart.stalled < epoch < first]
         # Epochs that other records opened may be there too, but none after them.
         opened = {each.stalled + 1 for each in log.restarts.values()} | log.restarts.keys()
         beyond += [epoch - 1 for epoch in shown - opened if restart.stalled + 1 < epoch < first]

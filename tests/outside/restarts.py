@@ -150,14 +150,18 @@ def restore(net: Nodes, dice: Random, node: Node) -> None:
 
 
 def cut_off_committee(net: Nodes, dice: Random, cut: contextlib.ExitStack, leaves_orphan: bool) -> list[Node]:
-    """It seals an orphan if it already has the epoch's pledges."""
+    """It seals an orphan if it already has the epoch's pledges. The clients' report is then to be in that."""
+
+    def is_ready(node: Node) -> bool:
+        if leaves_orphan:
+            return node.seen.get("reports_held") == node.seen.get("roster_size")
+        return restart_of(node).get("pledged_percent", 0) < 60
 
     def members() -> list[Node]:
         nodes = [node for node in net.hosts if node.seen.get("seats")]
         is_one_epoch = len({node.seen.get("epoch") for node in net.hosts}) == 1
-        is_pledged = all(restart_of(node).get("pledged_percent", 0) >= 60 for node in nodes)
         is_open = all(node.seen.get("stage") == "open" for node in nodes)
-        return nodes if is_one_epoch and is_open and len(nodes) <= 4 and is_pledged == leaves_orphan else []
+        return nodes if is_one_epoch and is_open and len(nodes) <= 4 and all(map(is_ready, nodes)) else []
 
     time.sleep(dice.randrange(net.shape.term_epochs) * net.shape.epoch_s)  # Any epoch of a term may be the base.
     old = need(members, "a small committee")

@@ -63,6 +63,10 @@ class Sealed:
         self.follow_committees()
         for epoch in sorted(int(path.split("/")[0]) for path in self.answers if re.fullmatch(r"\d+/seal", path)):
             self.take(epoch)
+        self.unsealed: dict[int, Block] = {}  # Orphans that are final, but whose seal no node has shown.
+        for epoch in {epoch for first, restart in self.restarts.items() for epoch in range(restart.base + 1, first)}:
+            if epoch not in self.statements:
+                self.take_unsealed(epoch)
         self.line = self.line_to(max([*self.statements, *self.restarts]))
         self.orphans = self.statements.keys() - self.line
         self.first_seen: dict[int, float] = defaultdict(lambda: math.inf)  # When any node had left the epoch.
@@ -166,11 +170,25 @@ class Sealed:
         for seat, part in signed.items():
             verify.check_signature(term.committee[seat], term.network, purpose, epoch, part[:-64], part[-64:])
 
-    def check_decision(self, epoch: int, body: bytes) -> None:
-        r = verify.Reader(body)
+    def decided(self, epoch: int, decision: bytes) -> bytes:
+        """The block's hash."""
+        r = verify.Reader(decision)
         header, view, seats = verify.Header(r), r.raw(4), r.runs()
-        require(header.hash == self.statements[epoch].block and r.count() == len(seats), "it is of another block")
+        require(r.count() == len(seats), "a seat has no signature")
         self.check_quorum(epoch, VOTE_PURPOSE, {seat: FINALIZE + view + header.hash + r.raw(64) for seat in seats})
+        return header.hash
+
+    def check_decision(self, epoch: int, body: bytes) -> None:
+        require(self.decided(epoch, body) == self.statements[epoch].block, "it is of another block")
+
+    def take_unsealed(self, epoch: int) -> None:
+        for exchange in self.distinct(f"{epoch}/block"):
+            with self.results.proving("No fork: an orphan without a seal has one final block", exchange):
+                block = decode(Block, exchange.body)
+                finals = {self.decided(epoch, each.body) for each in self.distinct(f"{epoch}/decision")}
+                require(finals == {block.header.hash}, "it is not the one that was decided")
+                require(block.header.report_root == block.report_root(), "other parts")
+                self.unsealed[epoch] = block
 
     def take_block(self, epoch: int, body: bytes) -> None:
         block = decode(Block, body)
