@@ -1,7 +1,7 @@
 # Mending version 3 after its first attackers
 
 A model did this. Another [tried each sentence of the bound](rule-3-review.md), and a third ran the outside check. Pairs are % verified / % accepted, as means of worst epochs.
-[accuracy.md](../docs/accuracy.md) has the final figures, and [bugs/](bugs/) each attack.
+[accuracy.md](rule-4-accuracy.md) has the final figures, and [bugs/](bugs/) each attack.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The last mends of version 3
 
-A model did this. Pairs are % verified / % accepted, as means of worst epochs. [accuracy.md](../docs/accuracy.md) has the final figures.
+A model did this. Pairs are % verified / % accepted, as means of worst epochs. [accuracy.md](rule-4-accuracy.md) has the final figures.
 
 ## The problem
 

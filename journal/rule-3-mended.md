@@ -1,6 +1,6 @@
 # From the draft of version 3 to the rule that ships
 
-A model did this. Pairs are % verified / % accepted, as means of worst epochs. [accuracy.md](../docs/accuracy.md) has the final figures, and [rule-3-replay.md](rule-3-replay.md) another model's mends.
+A model did this. Pairs are % verified / % accepted, as means of worst epochs. [accuracy.md](rule-4-accuracy.md) has the final figures, and [rule-3-replay.md](rule-3-replay.md) another model's mends.
 
 ## The problem
 

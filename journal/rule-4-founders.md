@@ -1,6 +1,6 @@
 # The founders' trial in version 4
 
-A model did this. Pairs are % verified / % accepted. [accuracy.md](../docs/accuracy.md) has the figures of the final rule, on unseen seeds.
+A model did this. Pairs are % verified / % accepted. [accuracy.md](rule-4-accuracy.md) has the figures of the final rule, on unseen seeds.
 
 ## The problem
 

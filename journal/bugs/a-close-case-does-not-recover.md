@@ -17,4 +17,4 @@ It is worse: two who stall a town of 100 get it refused with no fault at all, si
 ## Why it is a limit
 
 In another world the two are honest, and the rest have moved away. A rule that lets the town recover while the two still dissent lets those movers back in.
-`TwoWorlds.TwoWhoKeepStallingATownOrTwoWhoAreLeftBehind` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+`TwoWorlds.TwoWhoKeepStallingATownOrTwoWhoAreLeftBehind` gives both worlds, and [accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.

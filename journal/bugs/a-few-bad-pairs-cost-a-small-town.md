@@ -9,5 +9,5 @@ Status: fixed
 ## Why the four are a limit
 
 In another world three of the four have moved away, and ignore the fourth. The rest of the town are their escorts.
-`TwoWorlds.FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+`TwoWorlds.FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness` gives both worlds, and [accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.
 The rest of the town are now verified, since each objector finds all of them quick.

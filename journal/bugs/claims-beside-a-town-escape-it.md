@@ -9,7 +9,7 @@ Status: limit
 ## Why it is a limit
 
 The same reports come from an honest town whose route to its only neighbour takes 22 ms. Of the anchors' pairs that are 100 to 220 km apart, 6% are that slow.
-`TwoWorlds.ATownOnADetourFromItsOnlyNeighbourOrFarFounders` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+`TwoWorlds.ATownOnADetourFromItsOnlyNeighbourOrFarFounders` gives both worlds, and [accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.
 
 ## Under version 4
 

@@ -11,4 +11,4 @@ Status: limit
 
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.EitherPartyToADisputeInARemoteTown` gives two worlds with the same reports, and no liar of either is proven. Both parties are refused.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+[accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.

@@ -9,4 +9,4 @@ Status: limit
 
 In another world those who find it slow are honest, and it is far away. The eight relays of the other towns are then its escorts, and under a tenth of the roster collude.
 That does not hold where more can place it than can collude, for which we have no failing case.
-`TwoWorlds.ASlanderedNewcomerOrAFarOneWithEscortsAllAround` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+`TwoWorlds.ASlanderedNewcomerOrAFarOneWithEscortsAllAround` gives both worlds, and [accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.

@@ -11,4 +11,4 @@ Status: limit
 
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.FoundersOfAnUnwatchedTown` gives two worlds with the same reports, and no liar of either is proven. They are verified. So are movers who keep all their times, in `TwoWorlds.RelaysThatStayInAnUnwatchedTownOrMoveAway`.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+[accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.

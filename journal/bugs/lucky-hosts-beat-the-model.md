@@ -12,4 +12,4 @@ Status: limit
 
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.HomeLinesOrAHostThatBeatsTheFastestCurve` gives two worlds with the same reports, and no liar of either is proven. They are verified. Those who only just pass are rationed, in `Newcomers.OnAHostThatJustBeatsTheFastestCurveAreFew`.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+[accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.

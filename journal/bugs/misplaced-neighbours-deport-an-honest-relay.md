@@ -12,4 +12,4 @@ Status: limit
 
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.FourWhoClaimTheTownAcrossABorderOrOneWhoDoes` gives two worlds with the same reports, and no liar of either is proven. The one is `other-country`. `Country.IsNotRuledOutByMisplacedNeighbours` holds the gain where the misplaced are few.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+[accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.

@@ -12,4 +12,4 @@ Status: limit
 
 The above is about version 2, whose tests are gone.
 No rule can tell where good cables hide the line: `TwoWorlds.ASlowMachineOrADataCentreWithFarLiars` gives two worlds with the same reports, and no liar of either is proven. The town is refused.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit. `SlowLines.OfOneMachineWithSeveralRelaysDoNotRefuseItsTown` holds the case in which long routes show the line.
+[accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit. `SlowLines.OfOneMachineWithSeveralRelaysDoNotRefuseItsTown` holds the case in which long routes show the line.

@@ -16,7 +16,7 @@ The lag is a limit, by `TwoWorlds.SixLiarsOrARegionThatDiscreditsThem`. But the 
 
 With nobody colluding, the same reports come from four relays whose provider adds about 20 ms toward its whole region. Of the anchors' pairs within one town, 2.8% are as slow as theirs.
 It needs a host within about 30 ms, and witnesses who have not timed each other.
-`TwoWorlds.FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+`TwoWorlds.FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes` gives both worlds, and [accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.
 
 ## Under version 4
 

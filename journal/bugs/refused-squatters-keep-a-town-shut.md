@@ -9,4 +9,4 @@ Status: limit
 
 Squatters who are evenly late give the reports of an honest town whose cable is slow. A rule that dismissed them would hand that town to one liar at a hub, as a trial did.
 The first test's squatters were unevenly late, which a rule could notice. But they need only add delay to hide that.
-`TwoWorlds.LateSquattersOrATownWhoseCableStaysSlow` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+`TwoWorlds.LateSquattersOrATownWhoseCableStaysSlow` gives both worlds, and [accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.

@@ -9,4 +9,4 @@ Status: limit
 
 With nobody colluding, the same reports come from two providers whose route goes from 14 ms to 20. Of the anchors' pairs within one town, 4.6% are that slow.
 It needs a host about that near. Movers who rehearsed 160 ms were refused.
-`TwoWorlds.BadPeeringThatGetsWorseOrMoversWhoRehearsed` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+`TwoWorlds.BadPeeringThatGetsWorseOrMoversWhoRehearsed` gives both worlds, and [accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.

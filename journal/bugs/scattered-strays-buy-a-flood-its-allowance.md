@@ -13,7 +13,7 @@ Status: limit
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.AFewWhoDisputeEveryTownOrAFloodBehindThem` gives two worlds with the same reports, and no liar of either is proven. The flood is verified.
 At 92df7b7e, among 8,700 relays, 600 such helpers let 700 liars take Johannesburg from 30 honest witnesses, though not from 50.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+[accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.
 
 ## Under version 4
 

@@ -12,7 +12,7 @@ Status: limit
 
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.TwoWhoAreCutOffOrTwoWhoAnswerOnlyEachOther` gives two worlds with the same reports, and no liar of either is proven. Both are `offline`, have no voice, and stay witnesses.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+[accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.
 
 ## Under version 4
 

@@ -11,7 +11,7 @@ Status: limit
 
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.AHostThatMostPartnersSkippedOrOneThatOnlyItsFriendsTimed` gives two worlds with the same reports, and no liar of either is proven. The rule now errs the other way, and verifies both. On real nodes a relay cannot make a prober skip it, but a study can.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+[accuracy.md](../rule-4-accuracy.md#what-no-rule-can-tell) states the limit.
 
 ## Under version 4
 
