@@ -113,7 +113,14 @@ Version 5 starts in epoch 3. Whole nodes are lost in epoch 4, which took 32% of 
 
 The last row is what the lab first computed, and the gap showed a fault of the rule. Colluders make up their times, also for the dead. After such a loss they are over a sixth of those who ask, so 800 of 956 dead relays were `contested` and not `offline`, and the living of some towns were refused with them.
 
-The same run with 32 seats and 8 nodes stalled, since 12 of the seats were among the lost.
+A relay that files nothing is now `offline` unless half of its askers report an answer. The run was repeated with that mend, the same draft weights and epochs of 45 s. The two agree within 0.15 points, and again accept no false claim. Both miss 95% from the switch on.
+
+| % of the living honest verified | Epoch 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| On the nodes | 95.4 | 95.2 | 94.1 | 94.8 | 92.5 | 92.8 |
+| In the arena | 95.5 | 95.3 | 94.2 | 94.6 | 92.4 | 92.6 |
+
+The first run with 32 seats and 8 nodes stalled, since 12 of the seats were among the lost.
 
 `make demo` verified 94.5 and 94.9% and accepted none, so **it missed the promise**. The arena gave 94.3 and 94.8.
 On seeds 8000 to 8099 of the demo's settings, version 5 keeps the promise on 38, with means of 93.9 / 0.0. Version 4 keeps it on 72, with 96.6 / 0.4.
