@@ -47,6 +47,7 @@ So `likely-far` is the fitted odds at 93%, or log odds of 2.5, and is always cal
 - Of the 110 that are not verified, 54 have no witness near enough. Version 4 believed a founder whom nobody disputed, and version 5 wants a proof.
 
 With `--trusted` no witness is in doubt, so the proof judges alone. That verifies 229 of 290 targets, where version 4 verified 188.
+The rule later stopped hearing a witness that under a quarter of its partners ask, which silenced every trusted host with over a few targets. Each target now gets a made-up report that adds nothing.
 
 ## A day's data
 

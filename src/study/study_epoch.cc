@@ -62,6 +62,7 @@ void StudyEpoch::open(const StandingsById<Auditee>& standings, RuleVersion versi
   if (!sources_.beacon && !has_trust) {
     fill_in_missing_directions(draw_.schedule, measurements_, notice_);
     tell_of_untimed();
+    if (version >= kFirstFitted) ignore_the_cut_off();
   }
   for (std::uint32_t row = 0; !sources_.beacon && row < subjects_.size(); ++row)
     subjects_[row].is_expected =
@@ -79,6 +80,28 @@ void StudyEpoch::choose_judged_part(std::span<const Pair> wanted) {
   const bool is_whole = sources_.beacon || !sources_.trusted.empty() || version_ < kFirstFitted;
   part_ = is_whole ? whole_of(subjects_, draw_, measurements_)
                    : drawn_part_of(subjects_, draw_.schedule, measurements_, draw, wanted);
+  if (!sources_.trusted.empty()) answer_the_trusted();
+}
+
+// The rule hears no witness that few of its partners asked. So each target is made to report, in a way that adds
+// nothing: the witness's own time, or the slowest where that is none or beats light.
+void StudyEpoch::answer_the_trusted() {
+  Measurements replies = incoming(draw_.schedule, measurements_);
+  for (const auto [witness, host] : pairs_beating_light(roster_, draw_.schedule, measurements_))
+    replies[entry_of(draw_.schedule, {host}, {witness}).value()] = {RoundTrip::kSlowest};
+  for (std::size_t entry = 0; entry < replies.size(); ++entry) {
+    if (!measurements_[entry].asked())
+      part_.measurements[entry].units = std::min(replies[entry].units, RoundTrip::kSlowest);
+  }
+}
+
+// As with trusted hosts, one that pinged several others and got no reply at all has a fault of its own.
+void StudyEpoch::ignore_the_cut_off() {
+  for (RelayIndex host; host.value < subjects_.size(); ++host.value) {
+    const auto own = draw_.schedule.part_of(measurements_, host);
+    if (std::ranges::count_if(own, &RoundTrip::asked) > 1 && std::ranges::none_of(own, &RoundTrip::answered))
+      std::fill_n(measurements_.begin() + draw_.schedule.first[host.value], own.size(), RoundTrip{});
+  }
 }
 
 // Of all hosts. One that is not in the judged part keeps its standing.
@@ -198,7 +221,7 @@ Account StudyEpoch::account_of(const std::string& id) const {
     return {.relay = {.id = roster_.ids[row], .claim = roster_.claims[row]},
             .finding = {.reason = Reason::kTooFewWitnesses}};
   const Schedule& schedule = part_.draw.schedule;
-  Measurements measured = part_.measurements;
+  Measurements measured = sources_.trusted.empty() ? part_.measurements : measurements_;
   for (const auto [host, accuser] : made_up_replies_) {
     if (const auto entry = entry_of(schedule, part_.place_of(host).value(), part_.place_of(accuser).value()))
       measured[*entry] = {RoundTrip::kNotAsked};

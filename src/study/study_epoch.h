@@ -44,6 +44,8 @@ class StudyEpoch {
   std::uint32_t row_of(const std::string& id) const;
   bool is_made_up(std::uint32_t row) const;  // See trusted.h.
   void choose_judged_part(std::span<const Pair> wanted = {});
+  void answer_the_trusted();
+  void ignore_the_cut_off();
   Assessment assess() const;
   Finding amended(std::uint32_t row, Finding finding) const;
   void check_physics();
