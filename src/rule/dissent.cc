@@ -22,6 +22,7 @@ struct Tally {
   std::uint64_t missing = 0;  // They have been absent for under a day.
   std::uint64_t main_party = 0;
   std::int16_t bearing = 0;  // The main party's.
+  std::int16_t other_bearing = 0;
 };
 
 // Twice the share of its witnesses who dissent, or are missing, in the median town that has ten or more.
@@ -43,11 +44,13 @@ class Unusual {
 };
 
 // Dissenters who are half as many as the main party always split a town. But a flood of keys can outnumber any town, so
-// a few do if the main party could all collude, and other towns do not place it. So do some more who are missing, since
-// they might have dissented. Colluders could then split every remote town at once, so either must be unusually many.
+// a few do if the main party could all collude, and other towns do not place it, or place the others better. So do some
+// more who are missing, since they might have dissented. Colluders could then split every remote town at once, so
+// either must be unusually many.
 bool is_split(const Tally& town, const Unusual& dissent, const Unusual& loss, std::uint64_t relays) {
   if (town.dissenters >= 2 && 2 * town.dissenters >= town.main_party) return true;
-  if (100 * town.main_party > kColludingPercent * relays || town.bearing >= kSoundBearing) return false;
+  const bool is_placed = town.bearing >= std::max(kSoundBearing, town.other_bearing);
+  if (100 * town.main_party > kColludingPercent * relays || is_placed) return false;
   const std::uint64_t few = 4 + square_root(town.witnesses) / 6;
   return town.dissenters + town.far >= few + dissent.in(town) ||
          town.missing >= 4 + square_root(town.witnesses) + loss.in(town);
@@ -144,7 +147,7 @@ void find_split_towns(const Evidence& evidence, std::span<Footing> footings) {
     town.far += footing.dissents && footing.gap >= kFarGap ? 1 : 0;
     town.missing += evidence.is_absent(relay) && evidence.record(relay).absence < kDay ? 1 : 0;
     town.main_party += footing.estranged ? 0 : 1;
-    if (!footing.estranged) town.bearing = footing.bearing;
+    (footing.estranged ? town.other_bearing : town.bearing) = footing.bearing;
   }
   const Unusual dissent(towns, &Tally::dissenters);
   const Unusual loss(towns, &Tally::missing);

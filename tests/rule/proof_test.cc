@@ -109,15 +109,19 @@ TEST_P(AnyWeights, ADozenHoldATownThoughTheyNeverMeet) {
   EXPECT_EQ(toy.verified(liars), 0);
 }
 
-// No other town is near enough to prove Dallas.
+// No other town is near enough to prove Dallas. A fifth of each are friends of its larger party.
 TEST(Proof, OtherTownsAllAroundOverruleAFewDissentersOnlyForAPartyThatIsThere) {
   constexpr Claim kChicago{{'U', 'S'}, {419, -876}};
   for (const bool is_there : {true, false}) {
     Toy toy(*hostile_weights().front());
-    toy.add_honest(600, kFrankfurt);
+    toy.add_honest(900, kFrankfurt);
+    const auto add_town = [&](const Claim& town) {
+      toy.add_honest(24, town);
+      toy.add_liars(6, town, town);
+    };
     for (const Position town : {kDenver.position, Position{337, -844}, {334, -1121}, {450, -933}, {258, -802}})
-      toy.add_honest(30, {kDallas.country, town});
-    toy.add_honest(30, {{'M', 'X'}, {257, -1003}});
+      add_town({kDallas.country, town});
+    add_town({{'M', 'X'}, {257, -1003}});
     const auto many = toy.add_liars(100, kDallas, is_there ? kDallas : kChicago);
     toy.add(20, kDallas, {{is_there ? kChicago.position : kDallas.position}});
     toy.play();

@@ -85,7 +85,7 @@ const bool kRefusesHonestTowns = known_bug("version-5-refuses-honest-towns", {
     {"Seed/SlanderWinsNothing.ThatSparesAllButALargeRegion/1", 2},
     {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/0", 2},
     {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/1", 2},
-    {"Slander.ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope", 1},
+    {"Slander.ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope", 2},
     {"Slander.ThatSparesTheFarWorldDoesNotRefuseARegion", 1},
     {"SlowHour.IsForgivenThoughOneColluderGoesOnReportingIt", 2},
     {"SlowHour.OfItsOwnLineAdmitsNoRefusedLiar", 1},
