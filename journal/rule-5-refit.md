@@ -15,6 +15,29 @@ These are % of the honest in each case's worst epoch, with the first weights, on
 So a longer fit could not win the honest back. And the proof both split too often and too seldom: 1,350 founders against 44 honest did not split Singapore, since five times the usual dissent was more than 44.
 Models made and measured all of this.
 
+## Results
+
+Honest verified / false claims accepted, in %, as the mean of each case's worst epoch. The arena's rows are `driftway-lab arena --first-seed 6600000` with the RIPE Atlas anchors, and `--rules 4` or `5`. Nothing was fitted or tuned on these seeds.
+They were measured before the last mend, for Dallas below, which cost 0.1 point of the honest on one tuning seed of `usual`.
+
+| Cases | Version 4 | Version 5, weights `2d0c56ca` | Aim |
+|---|---|---|---|
+| `usual`, 6 seeds | 95.5 / 1.6 | 96.0 / 0.2 | 96.5 / 1: missed |
+| `running`, 6 seeds | 96.8 / 2.1 | 96.6 / 0.3 | 96.5 / 0.5: met |
+| `usual` with `world=wild`, 4 seeds | 91.9 / 1.9 | 93.4 / 0.9 | 95 / 1: missed |
+| `hard` and `sly`, 2 seeds | 96.1 / 8.6 | 96.4 / 3.2 | 96 / 4: met |
+| `lab/holdout`, seed 6600000 | 79.2 / 2.6 | 79.8 / 0.4 | 85 / 2: missed |
+| A client's default choice returns, of the honest in data centres | 84.0 | 87.9 | |
+| Countries served, in `usual` | 93.1 | 90.1 | |
+| Judging 9,000 relays on one core of a busy machine, three runs in turn | 0.57 to 0.59 s | 0.39 to 0.40 s | No more: met. 30,000 take 1.4 s. |
+
+The first form was measured on other seeds, where it had 96.1, 93.3, 93.0, 96.1 and 81.2 of the honest. So this work gained safety in the proof, and hardly any of the honest.
+
+- Single cases are still bad: one `ringed-hub` accepts 79%, one `lucky` 57% where version 4 accepts none, one `anycast` 56%, and one wild `empty` 47%.
+- 88 of 321 scenarios fail, where 100 did, and about 72 of them by a check that version 4 passes. 40 are refusals of the honest or of newcomers.
+- Six of the seven outside scripts passed on seed 6600000. In the seventh, 300 founders took Dallas, since they had a tenth of other towns' vote. Now their share must also be no less than their dissenters', and that script passes on four seeds.
+- [A tester](rule-5-attacked.md) found that waiting still pays: the network warms to some proved liars after one or two days, which is longer than any lesson.
+
 ## The proof: each option
 
 Figures are the honest who are verified in `usual` and `running`, and then in wild worlds, on one or two seeds from 100 to 400. Seeds differ by a point, so only figures in one row or table compare. The network believes everybody unless it says otherwise.
@@ -100,18 +123,18 @@ The proof and the lessons changed between runs, so no one command repeats this. 
 
 That is four times the steps of the first fit. The lessons gained both address families, networks of 16 relays and up, whole countries as an aim, and the kinds `besieged`, `deserters`, `befriended`, `hasty` and `hamlets`.
 
-The path for graphics cards ran once, for 45 s on an H200. Its gradients were within 0.3% of the cores', and it made 17 steps of 60,000 relays a second. The card was then withdrawn, and five other requests got none, so no shipped weight comes from it.
+The path for graphics cards ran once, for 45 s on an H200. Its gradients were within 0.3% of the cores', and it made 17 steps of 60,000 relays a second. The card was then withdrawn, and six other requests got none, so no shipped weight comes from it.
 
 **One case swings with the fit.** Four checkpoints in turn accepted 82, 9, 16 and 97.5% of `anycast` on seed 3100001, the last two behind one proof. We ship the last, since to choose by that case would be to tune on it.
 That case was traced and used to try changes of the proof, so it is no longer held out. Small French towns that the liars hold clear the large ones.
 
 | Tried on it, with the last weights | Accepted | Cost in `usual` |
 |---|---|---|
-| A main party is placed only if its share is the larger | 95% | 0.1 |
+| A main party is placed only if its share is the larger, which we ship | 95% | 0.1 |
 | And a split town is cleared only on a first proof's terms | 81% | 0.4 |
 
 ## What is left
 
-1. Fit from nothing behind this proof, in one run. A graphics card would do today's work in a quarter of an hour.
+1. Fit from nothing behind this proof, in one run, with lessons of 100 epochs. A graphics card would do today's work in a quarter of an hour.
 2. Outposts. Lying founders in empty places can still clear or place a town, and only the network refuses them.
 3. A relay with dead IPv4 needs a report that says "over IPv6 alone". `countries` is still empty for a remote town. No jury is drawn, so nobody is `proven`, where version 4 proved 0.4%.

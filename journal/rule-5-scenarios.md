@@ -3,6 +3,8 @@
 Version 5 must reopen no attack that version 4 closed, and should end its open bugs. So the scenarios of both moved to `tests/attacks`, where each is compiled once for each version, with the same bounds.
 **With weights `4961ebd7`, version 5 misses that aim.** It fails 100 of 318 scenarios, and 85 of those fail a check that version 4 passes.
 
+[The refit](rule-5-refit.md#results) has today's counts. The tables here are of those first weights.
+
 Three things qualify these figures.
 
 - Version 4 was mended until it passed these very scenarios, and most demand that not one liar pass, or not one honest relay fail. They show where version 5 is weak, and not which version is better on new worlds.

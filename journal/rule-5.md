@@ -7,7 +7,7 @@ Version 4 has 5,600 lines and 30 open bugs, and each of its last mends made new 
 
 ## Results
 
-Weights `4961ebd7`. Nothing was fitted or tuned on these seeds. The arena's rows are `driftway-lab arena --first-seed 5500000` with the RIPE Atlas anchors, and `--rules 5` or release 0.4.0.
+These are of its first form, and [rule-5-refit.md](rule-5-refit.md) has what came after. Weights `4961ebd7`. Nothing was fitted or tuned on these seeds. The arena's rows are `driftway-lab arena --first-seed 5500000` with the RIPE Atlas anchors, and `--rules 5` or release 0.4.0.
 
 | Cases | Version 4 | Version 5 | Aim |
 |---|---|---|---|

@@ -2,9 +2,8 @@
 
 Status: open
 
-- **Found by** playing [the cases of version 4's bugs](../rule-5-scenarios.md) against version 5, which only the lab runs.
-- **How it shows.** In `anycast` with seed 3100001, founders claim one French town and answer from whichever of several far hosts is quickest. Version 5 accepts 96.3% of the false claims, and version 4 1.8%.
-  On the other seeds from 3100000 to 3100007 it accepts at most 1.4%, and version 4 up to 18.4%.
-- **Cause.** It was not traced. The proof lets them by, and the fitted part decides: three fits in turn accepted 66.5, 6.5 and 96.3% of this case, though the proof changed between them too.
-- **Tried.** Nothing. The family is kept out of training, but `lab/wide` has liars with several hosts.
-- **Test.** `Version5.KeepsOutLiarsWhoAnswerFromSeveralHosts`.
+- **Found by** playing [the cases of version 4's bugs](../rule-5-scenarios.md) against version 5.
+- **How it shows.** In `anycast` with seed 3100001, founders claim every French town and answer from whichever of six far hosts is quickest. Version 5 accepts 95% of the false claims, and version 4 1.8%. On seeds 6600000 and 6600001 it accepts 56% and 0, and version 4 37% and 32%.
+- **Cause.** Hosts on all sides give the liars a share of other towns' vote. The small towns that they hold are then not split, and clear the large ones. The fitted part decides, and seven fits have accepted from 6.5 to 97.5% of this case.
+- **Tried.** No voice for split towns, stricter clearing, and lessons in which such liars take a whole country: see [the refit](../rule-5-refit.md).
+- **Test.** `Arena/Version5.IsAsAccurateAsPromisedButForKnownBugs`.

@@ -2,7 +2,7 @@
 
 Status: open
 
-- **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5, which only the lab runs.
-- **Cause.** The liars are then the only voices of the town. Dissent stands only if it was heard before the fault, and the fitted part remembers little.
+- **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5.
+- **Cause.** The liars are then the only voices of the town. Missing witnesses split it only if they are unusually many, which they are not during a wide outage, and slow or mute ones are not missed.
 - **Tried.** Training on outages and slow uplinks that begin before, with and after an attack, and on liars who sleep until then.
 - **Tests.** `tests/attacks/version5/known_bugs_test.cc` lists them under this name.

@@ -2,7 +2,7 @@
 
 Status: open
 
-- **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5, which only the lab runs.
+- **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5.
 - **Cause.** A newcomer needs a pair with a witness nearby, and each witness has room for only so many. Where its town's witnesses disagree about it, the fitted part takes it for an escorted liar.
 - **Tried.** Training on launches with few founders, on fleets that join at once, and on false silence toward newcomers.
 - **Tests.** `tests/attacks/version5/known_bugs_test.cc` lists them under this name.

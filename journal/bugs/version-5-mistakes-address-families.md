@@ -2,7 +2,7 @@
 
 Status: open
 
-- **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5, which only the lab runs.
-- **Cause.** A few friends' word can prove an address, and a relay is timed only by those who share a family with it. No training world has two families, so the fitted part knows nothing of either.
-- **Tried.** Nothing. The wide generator should draw families next.
+- **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5.
+- **Cause.** Friends who are most of the near witnesses with IPv6 decide whether that address is offered, either way.
+- **Tried.** A relay with only IPv6 is no longer judged where that is rare, and an address needs most of the near witnesses. Asking for three quarters of them took a tester's 22% to 14%, but let scattered slanderers withhold true addresses.
 - **Tests.** `tests/attacks/version5/known_bugs_test.cc` lists them under this name.

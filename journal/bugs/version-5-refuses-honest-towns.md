@@ -2,7 +2,7 @@
 
 Status: open
 
-- **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5, which only the lab runs.
+- **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5.
 - **Cause.** The proof needs a quick answer to another witness, who must not be in doubt. Beyond that, the fitted part refuses what resembles an attack that it was trained on. Some of these scenarios lose only a relay or two.
 - **Tried.** Training on the honest twin of each attack: troubles of single small towns, fleets, and a few liars or slanderers in every lone town.
 - **Tests.** `tests/attacks/version5/known_bugs_test.cc` lists them under this name.
