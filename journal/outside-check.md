@@ -164,7 +164,7 @@ No run showed a fork, a second verdict or a lost `saved`. All nodes agreed withi
 | The history check's `liars-crashes` | 23 | | | Passed |
 
 - **`explain`** listed an orphan's finding in the relay's past, where `history` calls that epoch skipped. That is mended.
-- **`status`** exited with 0 once, in the instant between sealing an old epoch and opening the next, which was overdue. That is not mended, and the check still demands it.
+- **`status`** exited with 0 once, in the instant between sealing an old epoch and opening the next, which was overdue. It now goes by the next close, which the sealed block names.
 - **`held`** had no verdict for 0.3 s. A new store had skipped to an orphan, learnt of the restart, and had yet to fetch the base. An orphan may not be served as the newest, so the check now excuses just that. Nobody else has judged the change.
 - Only one orphan held a client's saved report, so the cut now waits for one. The later faults of `restart` lasted no time, and now last.
 

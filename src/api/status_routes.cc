@@ -80,6 +80,14 @@ Json restart_json(const RestartView& restart) {
           {"last", record_json(restart.last)}};
 }
 
+// The first epoch without a seal, and its close. The node may be past a seal, and have yet to open that one.
+std::optional<std::pair<Epoch, WallTime>> awaited_epoch(const Call& call) {
+  const NodeView& view = call.view;
+  if (view.stage != Stage::kSealed) return {{view.epoch, view.closes_at}};
+  const auto decision = call.sources.archive.load<Decision>(Table::kDecision, view.epoch);
+  return decision.transform([&](const Decision& last) { return std::pair(view.epoch + 1, last.header.next_close); });
+}
+
 // What its operator must see to. `status`, `doctor` and the alert all go by this list.
 std::vector<std::string> troubles(const Call& call) {
   const NodeView& view = call.view;
@@ -99,11 +107,12 @@ std::vector<std::string> troubles(const Call& call) {
         fmt::format("from epoch {} the network has version {} of the rules, which this program lacks: upgrade it",
                     (view.upgrade ? view.upgrade->starts : view.epoch).value, needed.value));
   }
-  const auto overdue = std::chrono::floor<Seconds>(call.sources.clock.now().wall - view.closes_at);
-  if (view.stage != Stage::kSealed &&
-      overdue >= std::min(genesis.deadline, kMostEpochsOverdue * genesis.epoch_length)) {
+  const auto awaited = awaited_epoch(call);
+  const Seconds overdue =
+      awaited ? std::chrono::floor<Seconds>(call.sources.clock.now().wall - awaited->second) : Seconds{};
+  if (awaited && overdue >= std::min(genesis.deadline, kMostEpochsOverdue * genesis.epoch_length)) {
     found.push_back(fmt::format(
-        "epoch {} was due {} s ago, and is not sealed here. {}", view.epoch.value, overdue.count(),
+        "epoch {} was due {} s ago, and is not sealed here. {}", awaited->first.value, overdue.count(),
         !view.waits_because.empty() && view.peers != 0      ? "It waits because " + view.waits_because
         : view.peers == 0                                   ? "The node has no peers: check its line and firewall"
         : !view.caught_up && view.newest_heard > view.epoch ? "The node is behind its peers"

@@ -89,6 +89,16 @@ TEST_F(RoutesTest, AnOverdueEpochIsIncompleteUntilItsVerdictComesAndIsThenLate) 
   EXPECT_EQ(json("/v1/epochs/0")["late"], true);
 }
 
+TEST_F(RoutesTest, TheEpochAfterASealIsOverdueBeforeTheNodeHasOpenedIt) {
+  const WallTime next_close = log.view.closes_at + Seconds{3600};
+  log.put(Table::kDecision, {0}, Decision{{.next_close = next_close}});
+  log.view.stage = Stage::kSealed;
+  log.clock.time.wall = next_close + Seconds{599};
+  EXPECT_EQ(json("/v1/status")["troubles"], Json::array());
+  log.clock.time.wall += Seconds{1};
+  EXPECT_THAT(json("/v1/status")["troubles"].dump(), HasSubstr("epoch 1 was due 600 s ago"));
+}
+
 TEST_F(RoutesTest, LatestIsTheLastCompleteEpochWithItsTrueAge) {
   EXPECT_EQ(error_of(get("/v1/epochs/latest")), is(kNotFound, "epoch"));
   log.seal();
