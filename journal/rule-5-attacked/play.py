@@ -11,12 +11,26 @@ from pathlib import Path
 
 import numpy as np
 import refusals
+import search
 import ways_in
 from game import FALSE_KM, Atlas, Game, World
 from ways_in import Epochs
 
 ROOT = Path(__file__).resolve().parents[2]
 CALM_EPOCHS = 4
+# Two escorts and two liars who add no delay, as if an empty place had its uplink in the host's town.
+BACKHAUL: dict[str, float] = {
+    "near_km": 280,
+    "far_km": 450,
+    "friends": 0,
+    "escorts": 2,
+    "liars": 2,
+    "copied": 0,
+    "report_ms": 1,
+    "escort_ms": 1,
+    "flattery": 0,
+    "epochs": 48,
+}
 
 
 ATTACKS: dict[str, tuple[Callable[..., Epochs], dict[str, float]]] = {
@@ -32,6 +46,9 @@ ATTACKS: dict[str, tuple[Callable[..., Epochs], dict[str, float]]] = {
     "laundered": (ways_in.laundered, {}),
     "far-ipv6": (ways_in.far_ipv6, {}),
     "quick-routes": (ways_in.quick_routes, {}),
+    "backhaul": (search.one_plan, BACKHAUL),
+    "plan": (search.one_plan, {}),
+    "search": (search.search, {}),
 }
 
 
@@ -68,8 +85,14 @@ def main() -> None:
                 assert not game.world.relays.colludes[ids].any() or game.world.lie_km(ids).min() > FALSE_KM
                 counts.append([verified[ids].sum() for _, verified in epochs])
                 watched += len(ids)
-            shares = " ".join(f"{share:.1f}" for share in 100 * np.sum(counts, 0) / watched)
-            print(f"{text}, version {version}, % of {watched} by epoch: {shares}", flush=True)
+            shares = 100 * np.sum(counts, 0) / watched
+            shown = " ".join(
+                f"{n + 1}:{shares[n]:.1f}" for n in np.unique(np.linspace(0, len(shares) - 1, 7).astype(int))
+            )
+            print(
+                f"{text}, version {version}, % of {watched}: {shown}, {shares.min():.1f} to {shares.max():.1f}",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

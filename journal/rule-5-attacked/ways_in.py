@@ -166,25 +166,36 @@ def quick_routes(game: Game, liars: float = 2, friends: float = 0, routes: float
 
 
 def laundered(
-    game: Game, switch: float = 5, escorts: float = 2, liars: float = 3, copied: float = 0.6, epochs: float = 16
+    game: Game,
+    switch: float = 5,
+    escorts: float = 2,
+    liars: float = 3,
+    copied: float = 0.6,
+    among_ms: float = 99,
+    most: float = 1e9,
+    epochs: float = 16,
 ) -> Epochs:
     """No colluder has or had a machine near. All of one site's run on one host, over 1,000 km from the site.
 
     Escorts claim a town on the way, which is a smaller lie, and wait for version `switch`. Then they call the liars
     quick. So `--versions 4` plays the switch, and `--versions 5` a network that began on version 5.
+    Escorts may report `among_ms` of each other, in towns with at `most` so many honest relays.
     """
     world, atlas = game.world, game.world.atlas
     busy = np.flatnonzero(world.crowd)
+    small = busy[(atlas.km[busy] <= 100) @ world.crowd <= most]
     offers = []
     for claim in np.flatnonzero(atlas.km[:, busy].min(1) > 100):
-        hosts, near = np.flatnonzero(atlas.km[claim] > FALSE_KM + 10), busy[atlas.km[claim, busy] < 400]
+        hosts, near = np.flatnonzero(atlas.km[claim] > FALSE_KM + 10), small[atlas.km[claim, small] < 400]
         if len(near) > 0:
             cost = atlas.ms[np.ix_(hosts, near)]
             host, town = np.unravel_index(cost.argmin(), cost.shape)
             offers.append((cost.min(), claim, hosts[host], near[town]))
     chosen: list[tuple[Any, ...]] = []
     for ms, claim, at, town in sorted(offers):
-        if ms < 14 and all(km(atlas.places.point[claim], atlas.places.point[c]) > 200 for c, _, _ in chosen):
+        if ms < (14 if most > 100 else 20) and all(
+            km(atlas.places.point[claim], atlas.places.point[c]) > 200 for c, _, _ in chosen
+        ):
             chosen.append((claim, at, town))
     claims, hosts, towns = np.array(chosen[: int(0.17 * world.crowd.sum() / (escorts + liars))]).T
     site_of = np.full(len(world.relays), -1)
@@ -200,7 +211,9 @@ def laundered(
 
     escort = add(escorts, towns, atlas.ms[hosts, towns])
     for _ in range(8):
-        game.play()
+        game.play(
+            lambda a, b, ms: np.where((site_of[a] == site_of[b]) & (site_of[a] >= 0), np.minimum(ms, among_ms), ms)
+        )
     game.version = max(game.version, int(switch))
     liar = add(liars, claims, offset + copied * atlas.ms[hosts, towns])
     is_escort = world.mask(escort)
