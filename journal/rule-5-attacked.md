@@ -1,92 +1,98 @@
-# Attacks on version 5 by a model that wrote none of it
+# Attacks on version 5 by models that wrote none of it
 
-The question was whether version 5 has a cheap way in for somebody who has read its code and weights. On a running network it had four.
-Three still stand, all much smaller than they were. One of them, the hamlet, is worse than in version 4.
+The question was whether version 5 has a cheap way in for somebody who has read its code and weights. A second model found seven, and the proof and weights were then changed.
+
+**With no machine near the claim, the last weights let none of 353 liars in** on a running network. With friends nearby, three ways stay open.
+One is cheap and far worse than in version 4: [a far IPv6 address](bugs/version-5-mistakes-address-families.md). The others are small: [waiting in an empty place](bugs/version-5-warms-to-liars.md) and [a hamlet](bugs/version-5-believes-a-hamlet.md).
 
 ## Method
 
-A world is 7,650 honest relays at Tor's sites, on the routes between the RIPE anchors. A fifth have home lines, with a median of 7 ms. One pair and one report in a hundred are lost.
-Attacks on lonely towns and empty places have 3,000. Liars take the anchor over 1,000 km from the claim that is least late for the honest, and no colluder answers an honest probe sooner than its route allows.
-A running network has had five calm epochs. Versions 4 and 5 play the same world. The scripts need the measured routes, so they are not in the repository.
+[The harness](rule-5-attacked/play.py) needs numpy, and a folder with the RIPE anchors' routes and Tor's sites, which are not in the repository. It calls both versions as the log does, at 0.2 s an epoch.
 
-**Each figure is from one world,** and liars chose their best places, so a share is of those places and not of all.
-The last weights were trained on kinds that were made from these finds. Their column is therefore no held-out evidence, except for the rows marked *new*, which had another seed and other settings.
-No attack used gradients, address families, `--model` or the switch from version 4.
+```
+cmake --build build --target driftway_log && journal/rule-5-attacked/build.sh build
+python3 journal/rule-5-attacked/play.py DATA calm backhaul hamlet:friends=8 --seeds 901 902 [--weights FILE]
+```
 
-*First* is the version with weights 2a8447b4, and *last* the one with 4961ebd7. The first figures for the 130 founders and the 62 towns are from the weights just before those.
+A world is 3,000 honest relays at Tor's sites, and at most 15% colluders. A fifth of the honest have home lines, with a median of 7 ms. One pair and one report in a hundred are lost, and attacks begin after four calm epochs.
+Each liar is over 1,000 km from its claim, and no colluder answers an honest probe sooner than its route allows. An empty place has the routes of the nearest honest town, and 1 ms more for each 70 km.
+Places are chosen by distances and routes, never by results. A figure pools two worlds, with 80 to 280 liars, a few to a place. So 0 rules out only a few percent.
+
+*First* is weights 88aa0536, on seeds 1 and 2, with a draft of the harness that chose other places. *Last* is weights 2d0c56ca behind the mended proof, on seeds 901 and 902, as is version 4. One later change, to when a main party is placed, was not played.
+Those seeds were new, but **the last weights were trained on kinds made from these finds, and their author could run the harness.** Only the rows marked *new* also had new settings.
 
 ## Ways in
 
-Figures are false claims accepted, in %, in the last epoch played.
+Figures are false claims accepted, in %, after 12 epochs unless the row says otherwise.
 
-| Attack | Version 4 | First | Last |
+| Attack, with its name in the harness | Version 4 | First | Last |
 |---|---|---|---|
-| **Flattered lines.** 100 newcomers copy lines of 16 to 22 ms. 600 truthful friends, spread evenly, report 12 ms of those nearby. 20 epochs. | 0 | 40 | 0 |
-| **A hamlet.** The same, but each liar and two friends claim an empty spot 65 km from the town where the friends run | 0 | 96 | 6 |
-| With eight friends for each of 60 liars | 5 | | 8, and 17 at worst |
-| With four friends each, and lines of 15 to 21 ms (*new*) | 2 | | **30** |
-| The same, 130 km from the town (*new*) | 57 | | 17 |
-| **Moving homes.** 100 run truthfully as lines of 9 to 14 ms, then move and copy slower ones. The first and fifth epoch after. | 22, 20 | 92, 73 | **24**, 2 |
-| From lines of 15 ms (*new*) | 21, 22 | | 12, 5 |
-| **Quick routes, with no machine near.** Three newcomers for each of 43 routes that beat the curve by 35 km claim a spot at or beyond the witness. | 23 | 39 | 0 |
-| Friends at the host claim the witness's town, and vouch for claims beyond it, on 31 routes | 27 | 20 (a draft) | 0 |
-| The same, on five routes that beat the curve by over a fifth | 60 | | **53**, or 8 of 15 |
-| Three newcomers each way between Denver and Kansas City, with no friends | 100 | | 33, or 2 of 6 |
-| Thirty each way | 50 | | 0 |
-| **Founders in empty places,** three to a place, 100 to 250 km from any honest relay | 92 | 49 | 62 |
-| The same, over 250 km from any | 100 | 60 | **100** |
-| 130 founders in each of ten watched towns | 10 | 9 | 1 |
+| *No machine near* | | | |
+| `laundered`: version 4 verifies a lie of under 1,000 km, which vouches for larger ones after the switch. 48 epochs, and 16 at first. | 1.1 | 15 | 0 |
+| `quick-routes`: claims just past a witness, on the 20 routes that beat the curve most. 72 epochs, and 12 at first. | 25 | 1 | 0 |
+| *Friends with real machines near* | | | |
+| `far-hamlet`: three friends claim an empty place 200 to 340 km from their town, and vouch for newcomers | 1.1 | 65 | 0 |
+| With two friends, three liars who copy less, and 48 epochs (*new*) | 3.3 | | 0 |
+| `hamlet`: four friends, 55 to 130 km from the town | 8 | 43 | 0 |
+| With eight friends | 11 | 72 | 0 |
+| With five more who split the town (three at first) | 11 | 73 | 0 |
+| `small-town`: five friends in a town of five honest relays at most | 12 | 32 | 0 |
+| `escorts`: eight friends in a larger town | 7 | 18 | 0 |
+| The same, and the liars have only IPv6 | 32 | 0 | 0 |
+| `backhaul`: three truthful friends, and liars 260 to 450 km off who add no delay. 48 epochs (*new*) | 1.3 | | **1.7** |
+| `far-ipv6`: only the IPv6 address is far. 8 epochs. | 2.7 | 40 | **32** |
+| *Movers* | | | |
+| With friends, after an epoch out of the roster | 19 | 20 | 0 |
+| The same in a small town | 8 | 44 | 0 |
+| From a hamlet, after slowing down for 36 epochs | 8 | | 0 |
+| `moving-homes`: lines of 12 ms. 6 epochs. | 18 | 0 | 0 |
 
-The bold figures are open: [the hamlet](bugs/version-5-believes-a-hamlet.md), [moving homes](bugs/version-5-takes-a-move-for-an-evening.md) and [quick routes](bugs/version-5-trusts-the-fastest-curve.md).
-Founders in empty places are among [the alike worlds](bugs/version-5-verifies-alike-worlds.md).
+**Fits differ widely, so play these again after each refit.** One checkpoint behind the first proof accepted 89% of `far-hamlet`. One behind a draft of the mended proof accepted 2% of that, but 36% of `backhaul` and 10% of `quick-routes`, the last only after 24 epochs of none.
+Short runs hide most of it. Liars who copy part of a slow line, or none, did better than those who copy it exactly.
 
-Most of these work best with a few liars to a place. The network refuses crowds well: the first hamlet fell from 96% to 19% with 900 liars. It also warms to a liar with time, so a run of five epochs showed only a third of the flattered lines.
+`search` tries one plan at each site, and keeps the best by the cross-entropy method. On that second checkpoint, nine rounds reached 10% in empty places and none within 150 km of the honest. It was not run on the last weights.
 
 ## Ways to get the honest refused
 
-Figures are the honest who are verified, in %.
+Figures are the watched honest who are verified, in %, in the worst epoch.
 
-| Attack | Version 4 | First | Last |
-|---|---|---|---|
-| None | 98.3 | 97.9 | **96.1** |
-| **Dead keys.** 484 that never answer claim lonely towns for 50 epochs. | 98.6 | 93.9, and 95.4 after they left | 96.0, as without them |
-| **One dead key.** Colluders outnumber 24 lonely towns for two epochs, and then leave one dead key in each. | 98.6 after 30 epochs | 89.8 throughout (a draft) | 96.0, as without them |
-| Colluders are 36% of the 62 loneliest towns, and call their neighbours slow | 81 | 79 | **87** |
-| 74 colluders do so in 12 lonely towns | 94.2 | | **93.9** |
+| Attack | Version 4 | Last |
+|---|---|---|
+| `calm` | 98.1 | 97.1 |
+| `dissenters`: five in each of 25 remote towns | 85.7 | 90.2 |
+| Over half as many as the honest, in as many remote towns as 15% allow | 78.1 | 87.2 |
+| `slander`: 15% sit among the honest, and call them all slow | 97.9 | 96.6 |
+| They are silent to one in twenty, who are watched | 80.9 | 97.0 |
+| `ring`: ten around each town call its honest newcomers slow, who are watched | 94.6 | 87.8 |
 
-The calm loss is the price of letting a few dissenters split a town. Some of Dallas's anchors are too slow with the rest, so all its 111 relays are refused with no attacker. It was so in three worlds of three.
-With only a third able to split a town, the same world kept 97.9%. These are cases of [refused honest towns](bugs/version-5-refuses-honest-towns.md).
-
-## What did not get in
-
-These were played on the first version, or on the weights just before it.
-
-| Attack | Result |
-|---|---|
-| 20 newcomers in each of 30 towns, with three escorts to a town | 0% |
-| As many movers, who first slow down step by step, or at once | 6% at most in the first epoch, and then 1% or less |
-| 40 to 1,000 founders copy lines of 16 to 22 ms, or of 7 ms | 2% at most |
-| Newcomers in empty places over 250 km from the honest, with a friend in every town | 0% |
-| 15% sit evenly, in hubs or around them, and report slow, silent or quick times in 12 patterns | 91% of the honest or more in two epochs, and nobody `rejected`. Warsaw and Dallas are what falls. |
-| Forged quick times from abroad, to force `other-country` | 0.6% of the honest at most |
-| 1,350 far newcomers who dispute small or lonely towns | No loss but Dallas |
+On the first weights, dissenters that ran for six epochs and then died cost as much as live ones, and Dallas was refused with no attacker in one world of three. Neither was looked at again.
 
 ## The proof, read against its code
 
-| Gap in the first version | What became of it |
+| Gap | What became of it |
 |---|---|
-| One founder in an empty place 51 km off cleared a split town. Four such outposts in each of ten towns raised the liars who were proved from 650 to 1,298 of 1,300. | From over 100 km it still does (1,277), and only the network refuses them. The manual says so. |
-| Liars who added 5 ms did not count as dissenters, and a lucky one could clear its party. | Estrangement is counted twice, and remembered. |
-| An outage of an honest majority let an estranged minority prove itself. | It stays estranged while the majority is a third of the town's witnesses. |
-| After 24 epochs in doubt, or refused, honest witnesses lost their voice for good. | Nothing ends with time but a proof. |
-| One witness's word proved, whatever twenty others said. | A third of those as near must agree. |
-| The bar and the anchors left almost no room for routes that beat the curve. | Both leave a fifth. |
-| The switch gave an exact anchor to witnesses whom version 4 refused. | Only those whom it verified get one. |
+| The switch gave an exact anchor to each lie that version 4 had verified. | The anchor is as wide as the relay's times allow. |
+| A relay that left the roster for an epoch lost its pairs' past, and kept its trust. | It keeps its panel. |
+| A witness in doubt could not disagree, so three dissenters silenced a town. | Split towns vote against their neighbours. |
+| Nobody beyond 300 km could disagree with a first proof. | Other towns can, up to 500 km. |
+| Far partners outvoted the near on an IPv6 address. | Most of the near must agree, but friends can be most of them. |
 
-The second, third and last were found by reading, and were not played. Two assumptions remain, and are easy to overlook:
+The bound of 1,000 km still assumes that founders and honest witnesses are at their claims. A founder's anchor is exact, so a founder's small lie can be stretched as `laundered` was. That was not played.
+Proofs age in complete epochs, so one that was made before a restart of the log lasts up to five epochs after it, however long the gap. That was only read.
+Reading found no overflow, and no dependence on order or threads. No attack used gradients, `--model`, unlisted keys, a second processor or the real roster's changes of key.
 
-- **No founder ever lied.** One that did keeps an exact anchor for ever, so the theorem is void within 1,000 km of its claim, however long the network has run.
-- **Honest witnesses are at their claims.** An honest claim may be 100 km off, which adds as much to the 1,000 km. So does a lie that version 4 had verified at the switch, by its own length.
+## The first model's attacks
 
-Reading found no overflow, and no dependence on order, threads or processor. A late draft ran clean under the undefined-behaviour sanitizer and the library's assertions.
-That run had every weight at its limit, rosters of 2 to 800, claims at the poles, and two fifths of the times forged. No second processor was tried.
+It played one world of 7,650 relays for each figure, on weights 2a8447b4 and then 4961ebd7. Its scripts are lost.
+
+| Attack, with the % accepted | Version 4 | 2a8447b4 | 4961ebd7 |
+|---|---|---|---|
+| 600 friends flatter the lines of 100 newcomers | 0 | 40 | 0 |
+| A hamlet 65 km from a town, with two friends and with four | 0, 2 | 96 | 6, 30 |
+| [Home lines that move](bugs/version-5-takes-a-move-for-an-evening.md), in the first epoch | 22 | 92 | 24 |
+| Newcomers on 43 quick routes | 23 | 39 | 0 |
+| With friends, on [five routes that beat the curve by over a fifth](bugs/version-5-trusts-the-fastest-curve.md) | 60 | | 53 |
+| [Founders in empty places](bugs/version-5-verifies-alike-worlds.md), 100 to 250 km from the honest and beyond | 92, 100 | 49, 60 | 62, 100 |
+
+The founders were not played again. Its reading led to the second count of estrangement, the third who must agree, the room for quick routes, and doubt that never ends with time.
+A draft of that time ran clean under the undefined-behaviour sanitizer, with every weight at its limit.

@@ -1,9 +1,10 @@
-# Under version 5, friends in a hamlet outweigh the town beside it
+# Under version 5, friends in a hamlet can outweigh the town beside it
 
-Status: fixed
+Status: open
 
-- **Found by a model,** in [its attacks on version 5](../rule-5-attacked.md). Four friends run in a town, and claim an empty spot 65 km off. A newcomer over 1,000 km away claims that spot, and copies a line of about 18 ms. The friends call it quick. Of 60 such liars 30% were verified, and 2% by version 4.
-- **Cause.** The friends are the only witnesses as near as themselves. In the wider circles each of them counts twice, and the town's witnesses allow a line of 16 ms plus twice the curve. Beyond 200 km nobody can disagree.
-- **Tried.** The wider circles, and training on this kind. Together they took a first form of it from 96% to 6%.
-- **Mended** by giving a town √m votes against those around it, a shorter line for first proofs, and lessons of this kind: see [the refit](../rule-5-refit.md).
-- **Test.** `Adversary.FriendsInAHamletDoNotOutweighTheTownBesideIt`.
+- **Found by a model,** in [its attacks on version 5](../rule-5-attacked.md). Friends run in a town, and claim an empty spot 55 to 200 km off. Newcomers over 1,000 km away claim that spot, and the friends call them quick.
+  On measured routes none of 184 is verified after 12 epochs. On drawn routes, with eight friends to a spot and 48 epochs, 4 of 54 are.
+- **Cause.** The friends are the only witnesses as near as themselves, and the town's witnesses must allow a line and a roundabout route. So some liars are proved, and only the fitted part refuses them.
+- **Tried.** Wider circles, votes for split towns, a stricter first proof, and training on this kind: see [the refit](../rule-5-refit.md). Together they took 72% on measured routes to none.
+- **Not tried.** Counting each town once in a circle, however many witnesses it has.
+- **Test.** `Adversary.FriendsInAHamletCarryNobodyInOverTwoDays` is expected to fail.

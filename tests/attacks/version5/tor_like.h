@@ -19,14 +19,14 @@ class TorLike {
   using Place = std::size_t;                                                                  // A site of the routes.
   using Event = std::function<double(std::uint32_t from, std::uint32_t to, double real_ms)>;  // What is reported.
 
-  const std::uint32_t seed = std::stoul(setting("ATTACK_SEED", "1"));
+  const std::uint32_t seed;
   const std::uint32_t relays = std::stoul(setting("ATTACK_RELAYS", "2000"));
   const std::uint32_t most_colluders = relays * 15 / 100;
   Dice dice{seed};
   Routes routes;
   Network network{0};
 
-  TorLike() {
+  explicit TorLike(const char* usual_seed = "1") : seed(std::stoul(setting("ATTACK_SEED", usual_seed))) {
     static const auto kMesh = MeshFiles{setting("ATTACK_HOSTS"), setting("ATTACK_RTTS")}.read();
     routes = kMesh ? settle_on(*kMesh, dice) : draw_routes(dice);
     for (Place place = 0; place < places(); ++place) {
@@ -109,7 +109,7 @@ class TorLike {
   }
 
   // One epoch, in which a hundredth of the pairs and of the reports are lost. No event speeds up an honest probe.
-  void play(const Event& event = {}) {
+  void play(const Event& event = {}, const Tamper& tamper = {}) {
     is_launched_ = true;
     network.run(1, [&, hour = Dice{seed, network.epoch.value}](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
       const double real_ms = routes.between(hosted_[from].host, hosted_[to].host) + lines_ms(from, to);
@@ -119,9 +119,11 @@ class TorLike {
       time = RoundTrip::of(Microseconds{std::llround(1000 * ms)});
       if (hour.with(std::min(from, to)).with(std::max(from, to)).chance(0.01)) unanswered(time);
       if (hour.with(from).chance(0.01)) unasked(time);
+      if (tamper) tamper(from, to, time);
     });
   }
 
+  Place host_of(std::uint32_t relay) const { return hosted_[relay].host; }
   bool colludes(std::uint32_t relay) const { return network.machines[relay].colludes; }
   double share_verified(Relays some) const { return static_cast<double>(network.verified(some)) / some.size(); }
 
