@@ -18,7 +18,7 @@ Models made and measured all of this.
 ## Results
 
 Honest verified / false claims accepted, in %, as the mean of each case's worst epoch. The arena's rows are `driftway-lab arena --first-seed 6600000` with the RIPE Atlas anchors, and `--rules 4` or `5`. Nothing was fitted or tuned on these seeds.
-They were measured before the last mend, for Dallas below, which cost 0.1 point of the honest on one tuning seed of `usual`.
+They were measured before the last mend, for Dallas below. After it, `running` gave 96.5 / 0.3, `hard` and `sly` 96.4 / 2.6, and the other three means were the same. The wild cases that hold fell from 25% to 18%.
 
 | Cases | Version 4 | Version 5, weights `2d0c56ca` | Aim |
 |---|---|---|---|
