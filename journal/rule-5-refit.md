@@ -38,6 +38,9 @@ The first form was measured on other seeds, where it had 96.1, 93.3, 93.0, 96.1 
 - Six of the seven outside scripts passed on seed 6600000. In the seventh, 300 founders took Dallas, since they had a tenth of other towns' vote. Now their share must also be no less than their dissenters', and that script passes on four seeds.
 - [A tester](rule-5-attacked.md) found that waiting still pays: the network warms to some proved liars after one or two days, which is longer than any lesson.
 
+The refit had learned that a relay with only IPv6 is a liar, since no lesson has many honest ones. So it refused all 23 relays of a test network that has no IPv4, at 97%.
+That input now says that a relay lacks the family that most have. No lesson's inputs change by that. Networks in which 15 to 50% lack IPv4 are still unlike any lesson, and were not measured.
+
 ## The proof: each option
 
 Figures are the honest who are verified in `usual` and `running`, and then in wild worlds, on one or two seeds from 100 to 400. Seeds differ by a point, so only figures in one row or table compare. The network believes everybody unless it says otherwise.

@@ -87,7 +87,7 @@ std::vector<PairCode> pair_codes(const Evidence& evidence, std::span<const std::
 }
 
 Facts facts_of(const Evidence& evidence, const Proof& proof, std::uint32_t relay, const Record& next,
-               std::int64_t witnesses) {
+               std::int64_t witnesses, Families usual_family) {
   const Standing& standing = evidence.subjects[relay].standing;
   const Footing& footing = proof.footing(relay);
   int partners = 0;
@@ -137,7 +137,7 @@ Facts facts_of(const Evidence& evidence, const Proof& proof, std::uint32_t relay
           doublings(20 + bearing_of(evidence, proof.footings(), relay), 150),
           doublings(20 + footing.bearing, 150),
           doublings(2 * kMs + footing.gap, 8 * kMs),
-          flag(evidence.subjects[relay].families == kIpv6),
+          flag((evidence.subjects[relay].families & usual_family) == 0),
           doublings(1 + standing.record.silence, 1),
           flag(standing.record.estranged),
           share(next.proof_left, kProofLife)};
@@ -159,9 +159,12 @@ Inputs inputs_of(const Evidence& evidence, const Proof& proof, std::span<const R
     inputs.groups.push_back({evidence.town_of(relay), country->second});
     witnesses += evidence.record(relay).witness ? 1 : 0;
   }
+  // A relay without the usual family is out of most others' sight. Which family that is says nothing of it.
+  const auto with_only_ipv6 = std::ranges::count(evidence.subjects, kIpv6, &Subject::families);
+  const Families usual_family = 2 * with_only_ipv6 > std::ssize(evidence.subjects) ? kIpv6 : kIpv4;
   inputs.pairs = pair_codes(evidence, inputs.groups);
   inputs.facts = map_indices(evidence.size(), [&](std::uint32_t relay) {
-    return facts_of(evidence, proof, relay, records[relay], witnesses);
+    return facts_of(evidence, proof, relay, records[relay], witnesses, usual_family);
   });
   return inputs;
 }

@@ -31,6 +31,19 @@ TEST(Rule5, JudgesRostersOfOneAndOfNone) {
   EXPECT_EQ(toy.judgement.findings.at(0).reason, Reason::kTooFewWitnesses);
 }
 
+TEST(Rule5, JudgesANetworkWithOnlyIpv6AsOneWithOnlyIpv4) {
+  std::vector<std::vector<Finding>> findings;
+  for (const Families family : {kIpv4, kIpv6}) {
+    Toy toy(Weights::shipped());
+    const auto honest = toy.add_honest(23, kFrankfurt);
+    for (Subject& subject : toy.subjects) subject.families = family;
+    toy.play();
+    EXPECT_EQ(toy.verified(honest), 23);
+    findings.push_back(toy.judgement.findings);
+  }
+  EXPECT_TRUE(findings.front() == findings.back());
+}
+
 TEST(Rule5, HasAStandingThatFitsTheLog) {
   Toy toy(*hostile_weights().front());
   toy.add_honest(80, kNewYork);
