@@ -139,3 +139,23 @@ On seeds 8000 to 8099 of the demo's settings, version 5 keeps the promise on 38,
 | The state, in MB | 9.6 | 9.8 |
 
 The gain in checking a block is from batches of 128 reports alone. Gossip still checks each report by itself.
+
+### The whole epoch, beside release 0.4.0
+
+Each commit ran three times in turn, alone on 32 cores. c27987b6 has version 5, the pledges and the final weights.
+
+```sh
+build/driftway-lab run --relays 3000 --nodes 16 --uneven --epochs 1 --epoch-seconds 40 --warm-up-seconds 12 \
+  --deadline-seconds 40 --family spread --seed 5 --least-verified 0 --most-accepted 1 [--two-reports] --out FOLDER
+```
+
+| | 17068b00 | c27987b6 |
+|---|---|---|
+| Calm: the median node's wait, s | 0.37, 0.37, 0.36 | 0.63, 0.38, 0.37 |
+| The slowest node's | 0.52, 0.58, 0.50 | 0.77, 0.56, 0.47 |
+| Two reports: the median node's wait | 0.63, 0.69, 0.58 | 0.63, 0.64, 0.63 |
+| The slowest node's | 1.31, 1.17, 1.25 | 1.09, 1.35, 0.99 |
+| Calm: the median node's CPU, s | 12.1, 13.1, 12.1 | 11.2, 12.2, 10.8 |
+| Honest verified, % | 99.4 to 99.5 | 98.6 to 98.9 |
+
+Neither accepted any of the 467 false claims. The ranges overlap, so this shows no gain in the wait. The host was short of CPU in the first run of c27987b6.
