@@ -279,3 +279,5 @@ Some 20 tests of `tests/lab_sim` were moved to version 4 with their demands unch
 | `TwinTest` | Its fault is larger and it counts new proofs, since a proof now lasts. It shows the same. |
 | `faults.egress` | The check that `relaunch` goes around no proxy went with it. `restart` has the same guard, and no such check. |
 | The rest | As strict |
+
+`operator.walk_through_test` failed one run in four under version 5. With terms of two epochs, the second committee is drawn before anybody has reported, and so has three of the four founders. The test now waits for the third term, and demands the same.

@@ -39,6 +39,8 @@ class WalkThrough(OperatorTest):
             founder.start(*([] if founder is ada else ["--new"]))
         ada.wait_for("/v1/epochs/latest/verdict.json", lambda verdict: len(verified(verdict)) == 4)
         ada.wait_for("/v1/relays", lambda answer: answer["relays"][0]["health"] == "verified")
+        # The second term's committee is drawn before anybody has reported, so it has only three of the four.
+        ada.wait_for("/v1/status", lambda status: status["epoch"] >= 4)
 
         self.assertIn("another node is using", failure("node", "--config", ada.config))
         self.assertRegex(run("status", "--config", ada.config).decode(), r'(?s)seats +1; voting.*"ada": verified')
