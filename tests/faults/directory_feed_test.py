@@ -183,7 +183,7 @@ class DirectoryFeedTest(NetworkTest):
         server.shutdown()  # It still listens, and never answers.
         node.stop()
         node.start()
-        self.assertTrue(until(lambda: node.status().get("directory_published_ms", 0) > held))
+        self.assertTrue(until(lambda: (node.status().get("directory_published_ms") or 0) > held))
         node.stop()
         self.assertEqual(node.process.returncode, 0)
 
