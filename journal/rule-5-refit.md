@@ -39,7 +39,7 @@ The first form was measured on other seeds, where it had 96.1, 93.3, 93.0, 96.1 
 - [A tester](rule-5-attacked.md) found that waiting still pays: the network warms to some proved liars after one or two days, which is longer than any lesson.
 
 The refit had learned that a relay with only IPv6 is a liar, since no lesson has many honest ones. So it refused all 23 relays of a test network that has no IPv4, at 97%.
-That input now says that a relay lacks the family that most have. No lesson's inputs change by that. Networks in which 15 to 50% lack IPv4 are still unlike any lesson, and were not measured.
+That input now says that a relay lacks the family that most of the present witnesses have. We first counted all ids, and a model that read the change saw that colluders could tip that with unlisted ones. No lesson's inputs change by that. Networks in which 15 to 50% lack IPv4 are still unlike any lesson, and were not measured.
 
 ## The proof: each option
 

@@ -160,8 +160,12 @@ Inputs inputs_of(const Evidence& evidence, const Proof& proof, std::span<const R
     witnesses += evidence.record(relay).witness ? 1 : 0;
   }
   // A relay without the usual family is out of most others' sight. Which family that is says nothing of it.
-  const auto with_only_ipv6 = std::ranges::count(evidence.subjects, kIpv6, &Subject::families);
-  const Families usual_family = 2 * with_only_ipv6 > std::ssize(evidence.subjects) ? kIpv6 : kIpv4;
+  // Only witnesses that are present count, since colluders can have any number of other ids.
+  int ipv6_lead = 0;
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    if (evidence.may_speak(relay)) ipv6_lead += evidence.subjects[relay].families == kIpv6 ? 1 : -1;
+  }
+  const Families usual_family = ipv6_lead > 0 ? kIpv6 : kIpv4;
   inputs.pairs = pair_codes(evidence, inputs.groups);
   inputs.facts = map_indices(evidence.size(), [&](std::uint32_t relay) {
     return facts_of(evidence, proof, relay, records[relay], witnesses, usual_family);

@@ -44,6 +44,22 @@ TEST(Rule5, JudgesANetworkWithOnlyIpv6AsOneWithOnlyIpv4) {
   EXPECT_TRUE(findings.front() == findings.back());
 }
 
+TEST(Rule5, UnlistedIdsDoNotMakeTheirFamilyTheUsualOne) {
+  std::vector<std::vector<Finding>> findings;
+  for (const std::uint32_t with_only_ipv6 : {0U, 40U}) {
+    Toy toy(Weights::shipped());
+    toy.add_honest(23, kFrankfurt);
+    toy.add_liars(with_only_ipv6, kDallas, kDallas);
+    for (Subject& subject : std::span(toy.subjects).subspan(23)) {
+      subject.families = kIpv6;
+      subject.is_unlisted = true;
+    }
+    toy.play();
+    findings.push_back(toy.judgement.findings);
+  }
+  EXPECT_NEAR(findings.back().at(0).score_percent, findings.front().at(0).score_percent, 10);
+}
+
 TEST(Rule5, HasAStandingThatFitsTheLog) {
   Toy toy(*hostile_weights().front());
   toy.add_honest(80, kNewYork);
