@@ -281,3 +281,4 @@ Some 20 tests of `tests/lab_sim` were moved to version 4 with their demands unch
 | The rest | As strict |
 
 `operator.walk_through_test` failed one run in four under version 5. With terms of two epochs, the second committee is drawn before anybody has reported, and so has three of the four founders. The test now waits for the third term, and demands the same.
+A model that did not write the change judged it as strict. `faults.directory_feed` now also waits through the null date that a starting node shows.

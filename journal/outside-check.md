@@ -151,7 +151,7 @@ The other scenarios were not run, nor was the history check, whose `liars-upgrad
 ## Version 5 and the restart
 
 A model that wrote none of the product added three scenarios, and taught the checker and `examples/verify.py` the gaps in a log. Each run had seed 1 and a build of 5edbe367 with `-O1`. Three to six ran at once, on five cores of a machine with a load of 60 to 140.
-No run showed a fork, a second verdict or a lost `saved`. All nodes agreed within 11 s of each healing. The rule's weights and the restart have changed since, and these runs were not repeated.
+No run showed a fork, a second verdict or a lost `saved`. All nodes agreed within 11 s of each healing. The rule's weights and the restart have changed since.
 
 | Scenario | Epochs | Faults | Restarts, orphans | Result |
 |---|---|---|---|---|
@@ -165,8 +165,10 @@ No run showed a fork, a second verdict or a lost `saved`. All nodes agreed withi
 
 - **`explain`** listed an orphan's finding in the relay's past, where `history` calls that epoch skipped. That is mended.
 - **`status`** exited with 0 once, in the instant between sealing an old epoch and opening the next, which was overdue. It now goes by the next close, which the sealed block names.
-- **`held`** had no verdict for 0.3 s. A new store had skipped to an orphan, learnt of the restart, and had yet to fetch the base. An orphan may not be served as the newest, so the check now excuses just that. Nobody else has judged the change.
+- **`held`** had no verdict for 0.3 s. A new store had skipped to an orphan, learnt of the restart, and had yet to fetch the base. An orphan may not be served as the newest, so the check now excuses just that. Another model judged that **too loose**: it also excuses an old store that has lost its earlier verdicts. That is not mended.
 - Only one orphan held a client's saved report, so the cut now waits for one. The later faults of `restart` lasted no time, and now last.
+
+After those mends, the first six scenarios ran again with seed 1 on 98ab1d30, side by side and beside a CI run. All passed: 439 epochs and 10 restarts. A verdict came 1.44 to 1.49 epochs after the command, and all 44 plants were caught.
 
 ### Trying to fork it
 
