@@ -1,6 +1,7 @@
 """The promises about single fields of blocks, verdicts and HTTP answers, and about what a store goes on serving."""
 
 import math
+import re
 import struct
 from collections import Counter, defaultdict
 from itertools import accumulate
@@ -176,7 +177,9 @@ def summaries(log: Sealed) -> None:
 
 
 def held(log: Sealed) -> None:
+    """A store that began empty and skipped to an orphan has no other verdict, until it shows one."""
     expect, shown = log.results.expect, {}
+    without_others = {note.details["store"] for note in log.record.noted("empty store")}
     for exchange in sorted(log.record.exchanges, key=lambda each: each.got):
         if exchange.status >= 400 and exchange.body:
             error = parsed(exchange.body)
@@ -189,12 +192,17 @@ def held(log: Sealed) -> None:
             epoch = parsed(exchange.body).get("epoch", -1)
             if exchange.store in shown and (exchange.status != 503 or exchange.path.endswith("held")):
                 holds = log.may_follow(shown[exchange.store], epoch)
-                holds |= epoch < 0 and shown[exchange.store] in log.orphans  # A new store may have had no other.
+                holds |= epoch < 0 and shown[exchange.store] in log.orphans and exchange.store in without_others
                 expect(
                     "Latest: a store that had a verdict still serves one", holds, f"{exchange} {exchange.body[:99]!r}"
                 )
             if exchange.status == 200:
                 shown[exchange.store] = epoch
+        if exchange.status == 200 and (named := re.fullmatch(r"/v1/epochs/(\d+)/verdict", exchange.path)):
+            if int(named[1]) in log.line & log.verdicts.keys():
+                without_others.discard(exchange.store)
+        elif shown.get(exchange.store) in log.line:
+            without_others.discard(exchange.store)
 
 
 def public(log: Sealed) -> None:

@@ -84,6 +84,15 @@ def keep_the_orphan_as_latest(record: Record) -> None:
             exchange.body = orphans
 
 
+def hold_nothing_after_the_orphan(record: Record) -> None:
+    """At a store that has served the epochs before it."""
+    emptied = {note.details["store"] for note in record.noted("empty store")}
+    shown = answers(record, "/latest") + answers(record, "/held")
+    last = [each for each in shown if parsed(each.body)["epoch"] == ORPHAN and each.store not in emptied][-1]
+    error = b'{"error":{"field":"epoch","cause":""}}'
+    record.exchanges.append(replace(last, path="/v1/epochs/held", status=404, body=error, got=last.got + 1e-6))
+
+
 def forget_a_floor(record: Record) -> None:
     exchange = next(
         each for each in reversed(answers(record, "/status")) if parsed(each.body)["restart"]["pledges_from"]
@@ -105,6 +114,7 @@ PLANTS: plants.Plants = {
     "Saved: every epoch's block survives": lose_the_orphan,
     "Refused: only a restart's gap is called skipped": skip_a_report_of_the_line,
     "Restart: an orphan is not the latest": keep_the_orphan_as_latest,
+    "Latest: a store that had a verdict still serves one": hold_nothing_after_the_orphan,
     "Restart: no store forgets its floor": forget_a_floor,
     "Restart: only its operator or most maintainers make a node endorse": endorse_unasked,
 }

@@ -14,6 +14,7 @@ from upkeep import others
 
 # The committee's nodes, the clients' relay and one lost disk leave 62% of the relays.
 FEW_SEATS = Shape((2,) * 14, seats=4, unhosted=1, has_three_maintainers=True)
+MANY_SEATS = Shape((6,) * 9 + (4,), seats=60, term_epochs=6, has_three_maintainers=True)
 STEPS = ("stalled", "proposed", "some endorse", "most endorse", "all endorse", "restarted", "long after")
 MOST_COMMANDS = 3
 
@@ -92,7 +93,10 @@ def after_a_loss(net: Nodes) -> Iterator[None]:
     """Exactly two fifths of the relays, the clients' among them, die for good. Nothing is done at any other node."""
     lost, epoch_s = [*net.dice.sample(net.hosts[:-1], 3), net.hosts[-1]], net.shape.epoch_s
     dead = [relay["id"] for node in lost for relay in node.relays]
-    time.sleep(net.dice.uniform(0, net.shape.term_epochs * epoch_s))
+    if net.shape.first_rules:  # The base is then the last epoch of those rules.
+        need(lambda: m.has_switched(net), "the new rules")
+    else:
+        time.sleep(net.dice.uniform(0, net.shape.term_epochs * epoch_s))
     with net.fault("lost for good", lost, relays=dead):
         for node in lost:
             node.stop()

@@ -19,7 +19,6 @@ from verify import decode, digest, require
 
 LIST_PURPOSE, VOTE_PURPOSE = 5, 7
 FINALIZE = b"\2"
-STATE_RUN_BYTES = 1 << 16
 RULES_AT, RULES_MASK = 76, (1 << 14) - 1  # In a state.
 
 Rows = dict[str, dict[str, Any]]  # Of a verdict, by id.
@@ -32,9 +31,7 @@ def parsed(body: bytes) -> Any:
 
 def state_hashes(state: bytes) -> set[bytes]:
     """In the form of version 3, and the older one."""
-    starts = range(0, len(state) + 1, STATE_RUN_BYTES)
-    leaves = [digest("state-leaf", state[start : start + STATE_RUN_BYTES]) for start in starts]
-    return {digest("state-index", verify.encode_count(len(leaves)) + b"".join(leaves)), digest("state", state)}
+    return {digest("state-index", verify.encode_list(verify.state_leaves(state))), digest("state", state)}
 
 
 class Restart(NamedTuple):
