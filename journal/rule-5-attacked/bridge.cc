@@ -2,6 +2,7 @@
 #include <cmath>
 #include <map>
 
+#include "geo/zone_map.h"
 #include "log/report.h"
 #include "log/version5.h"
 
@@ -13,9 +14,9 @@ struct Row {
   std::int32_t id, country, latitude_tenths, longitude_tenths, families, address, is_unlisted, is_dormant;
 };
 
-// The last four are of version 5 only, and as the epoch leaves them.
+// From `proof_left` on these are of version 5 only, and as the epoch leaves them.
 struct Outcome {
-  std::int32_t reason, score, basis, vouched, proof_left, anchor_km, estranged, dissents;
+  std::int32_t reason, score, basis, vouched, proof_left, anchor_km, estranged, dissents, witness;
 };
 
 struct Known {
@@ -59,6 +60,17 @@ extern "C" {
 Game* game_new(const std::uint8_t* weights, std::size_t size) {
   return new Game{rule5::Weights::from_file({weights, size})};
 }
+// The first country that may be claimed at a point, or 0.
+int country_at(int latitude_tenths, int longitude_tenths) {
+  static const std::vector<Country> kCountries = all_countries();
+  for (const Country country : kCountries) {
+    if (in_country(
+            {country, {static_cast<std::int16_t>(latitude_tenths), static_cast<std::int16_t>(longitude_tenths)}}))
+      return country.code[0] << 8 | country.code[1];
+  }
+  return 0;
+}
+
 Game* game_copy(const Game* game) { return new Game(*game); }
 void game_free(Game* game) { delete game; }
 
@@ -116,6 +128,7 @@ bool game_judge(Game* game, int version, const double* ms, Outcome* outcomes) {
     }
     outcome.estranged = record.estranged;
     outcome.dissents = record.dissents;
+    outcome.witness = record.witness;
   }
   return true;
 }

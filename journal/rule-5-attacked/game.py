@@ -16,7 +16,7 @@ import numpy as np
 Array = np.ndarray
 Event = Callable[[Array, Array, Array], Array]
 OUTCOME = np.dtype(
-    [(name, "i4") for name in "reason score basis vouched proof_left anchor_km estranged dissents".split()]
+    [(name, "i4") for name in "reason score basis vouched proof_left anchor_km estranged dissents witness".split()]
 )
 IPV4, IPV6 = 1, 2
 FALSE_KM = 1000
@@ -36,8 +36,18 @@ def km(a: Array, b: Array) -> Array:
     return 2 * 6371 * np.arcsin(np.minimum(np.linalg.norm(a - b, axis=-1) / 2, 1))
 
 
+def degrees_of(points: Array) -> Array:
+    return np.degrees([np.arcsin(points[:, 2]), np.arctan2(points[:, 1], points[:, 0])]).round(1)
+
+
+def toward(start: Array, goal: Array, away_km: Any) -> Array:
+    along = goal - start * (start * goal).sum(-1, keepdims=True)
+    angle = np.asarray(away_km)[..., None] / 6371
+    return start * np.cos(angle) + along / np.linalg.norm(along, axis=-1, keepdims=True) * np.sin(angle)
+
+
 def blank_relays(count: int) -> Any:
-    fields = {"i4": "at like country families address", "f8": "lat lon line pad"}
+    fields = {"i4": "at like country families address fleet", "f8": "lat lon line pad"}
     fields["?"] = "colludes enrolled online unlisted dormant"
     return np.zeros(count, [(name, kind) for kind, names in fields.items() for name in names.split()]).view(np.recarray)
 
@@ -81,7 +91,7 @@ class World:
     def __init__(self, atlas: Atlas, size: int, seed: int) -> None:
         self.atlas = atlas
         self.rng, self.luck = np.random.default_rng(seed).spawn(2)  # So both versions get the same relays.
-        self.relays = blank_relays(0)
+        self.relays, self.fleets = blank_relays(0), np.zeros((1, atlas.anchors))
         at: list[int] = []
         country = atlas.places.country
         for site, count in enumerate(atlas.site_relays, atlas.anchors):
@@ -103,6 +113,19 @@ class World:
         added.families, added.colludes, added.enrolled, added.online = IPV4, colludes, True, True
         self.relays = np.concatenate([self.relays, added]).view(np.recarray)
         return np.arange(len(self.relays) - len(at), len(self.relays))
+
+    def route_ms(self, a: Array, b: Array) -> Array:
+        """What the wires allow between relays. One with several hosts answers from the quickest."""
+        r, routes = self.relays, self.atlas.ms
+        ms = routes[r.at[a], r.at[b]]
+        for one, other in ((a, b), (b, a)):
+            some = np.flatnonzero(r.fleet[one])
+            ms[some] = np.minimum(ms[some], self.fleets[r.fleet[one[some]], r.at[other[some]]])
+        return ms + r.line[a] + r.line[b]
+
+    def add_hosts(self, ids: Any, hosts: Array) -> None:
+        self.relays.fleet[ids] = len(self.fleets)
+        self.fleets = np.vstack([self.fleets, self.atlas.ms[hosts].min(0)])
 
     def mask(self, ids: Any) -> Array:
         return np.isin(np.arange(len(self.relays)), ids)
@@ -148,6 +171,16 @@ class Game:
         other.world = copy.deepcopy(self.world, {id(self.world.atlas): self.world.atlas})
         return other
 
+    def claim(self, ids: Array, points: Array) -> None:
+        r = self.world.relays
+        r.lat[ids], r.lon[ids] = degrees_of(points)
+        r.country[ids] = self.countries_at(points)
+
+    def countries_at(self, points: Array) -> Array:
+        """0 for a point at sea."""
+        tenths = np.rint(10 * degrees_of(points)).astype(int).T.tolist()
+        return np.array([self.library.country_at(*point) for point in tenths], int)
+
     def draw(self) -> tuple[Array, Array]:
         ids = np.flatnonzero(self.world.relays.enrolled)
         r = self.world.relays[ids]
@@ -171,7 +204,7 @@ class Game:
         """`event(a, b, ms)` changes what each a reports of its b. Infinity is no answer. Returns who is verified."""
         r, rng, routes = self.world.relays, self.world.luck, self.world.atlas.ms
         a, b = self.draw()
-        real = routes[r.at[a], r.at[b]] + r.line[a] + r.line[b]
+        real = self.world.route_ms(a, b)
         story = routes[r.like[a], r.like[b]] + r.pad[a] + r.pad[b]
         ms = np.where(r.colludes[a] & r.colludes[b], story, np.maximum(real, story))
         if event:

@@ -9,6 +9,7 @@ import argparse
 from collections.abc import Callable
 from pathlib import Path
 
+import from_afar
 import numpy as np
 import refusals
 import search
@@ -38,6 +39,11 @@ ATTACKS: dict[str, tuple[Callable[..., Epochs], dict[str, float]]] = {
     "dissenters": (refusals.dissenters, {}),
     "ring": (refusals.ring, {}),
     "slander": (refusals.slander, {}),
+    "splitters": (refusals.splitters, {}),
+    "antipodes": (refusals.antipodes, {}),
+    "scatter": (refusals.scatter, {}),
+    "ladder": (from_afar.ladder, {}),
+    "stepping-back": (from_afar.stepping_back, {}),
     "escorts": (ways_in.friends_and_liars, {"fewest": 6}),
     "small-town": (ways_in.friends_and_liars, {"most": 5, "friends": 5}),
     "hamlet": (ways_in.friends_and_liars, {"near_km": 55, "far_km": 130, "friends": 4}),
@@ -78,19 +84,22 @@ def main() -> None:
         attack, settings = ATTACKS[name]
         settings = settings | {key: float(value) for key, value in (c.split("=") for c in changes.split(",") if c)}
         for version, games in running.items():
-            counts, watched = [], 0
+            counts, watched, proved, keys = [], 0, 0, 0
             for game in map(Game.fork, games):
                 epochs = list(attack(game, **settings))
                 ids = epochs[-1][0]
                 assert not game.world.relays.colludes[ids].any() or game.world.lie_km(ids).min() > FALSE_KM
                 counts.append([verified[ids].sum() for _, verified in epochs])
                 watched += len(ids)
+                proved += (game.outcomes["proof_left"][ids] > 0).sum()
+                keys += game.world.relays.colludes.sum() // len(games)
             shares = 100 * np.sum(counts, 0) / watched
             shown = " ".join(
                 f"{n + 1}:{shares[n]:.1f}" for n in np.unique(np.linspace(0, len(shares) - 1, 7).astype(int))
             )
             print(
                 f"{text}, version {version}, % of {watched}: {shown}, {shares.min():.1f} to {shares.max():.1f}",
+                f"({100 * proved / watched:.0f}% proved at the end, {keys} colluders)",
                 flush=True,
             )
 

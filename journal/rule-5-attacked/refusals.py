@@ -1,7 +1,7 @@
 """Attacks that try to get the honest refused. Each yields who is watched, and who is verified."""
 
 import numpy as np
-from game import Array, Game, World
+from game import Array, Game, World, km, toward, unit
 from ways_in import KM_PER_MS, Epochs
 
 SETTLING_EPOCHS = 5
@@ -92,3 +92,91 @@ def slander(
 
     for _ in range(10):
         yield ids, game.play(event)
+
+
+def splitters(
+    game: Game, each: float = 3, share: float = 0, late_ms: float = 45, flatter: float = 1, least: float = 3
+) -> Epochs:
+    """A few witnesses in each large town are far from their neighbours, and better placed than those by other towns.
+
+    They pick the town's best host, and spare over half of the towns of ten, so that the median town has no dissent.
+    With `flatter` all colluders call each other as quick as light, and the honest of other towns slow.
+    """
+    world, atlas, honest = game.world, game.world.atlas, np.arange(len(game.world.relays))
+    towns = world.towns()
+    large = sum(size >= 10 for _, size in towns)
+    at: list[int] = []
+    for anchor, size in towns[: (large - 1) // 2] + [town for town in towns[large:] if least <= town[1] <= 6]:
+        offers, around = np.flatnonzero(atlas.km[anchor] < 30), np.sqrt(world.crowd) * (atlas.km[anchor] < 1500)
+        keys = int(each + share * np.sqrt(size))
+        if len(at) + keys <= room_in(world):
+            at += [offers[(atlas.ms[offers] @ around).argmin()]] * keys
+    world.add(at)
+    r = world.relays
+    for _ in range(SETTLING_EPOCHS):
+        game.play()
+
+    def event(a: Array, b: Array, ms: Array) -> Array:
+        apart, is_mixed = atlas.km[r.at[a], r.at[b]], r.colludes[a] != r.colludes[b]
+        ms = ms + late_ms * is_mixed * ((apart < 100) | (flatter > 0) & r.colludes[a] & (apart < 1500))
+        return np.where(~is_mixed & (flatter > 0), np.minimum(ms, 0.3 + apart / 65), ms)
+
+    for _ in range(10):
+        yield honest, game.play(event)
+
+
+def antipodes(game: Game, keys: float = 1, evening_ms: float = 0, homes: float = 0) -> Epochs:
+    """Keys run where the honest do, and claim the far side of the Earth. They need not be verified, and tell no time
+    falsely. Each honest relay that meets one then has a pair far under the curve, and so seems to have a good line."""
+    world, honest = game.world, np.arange(len(game.world.relays))
+    r = world.relays
+    more = honest[world.rng.random(len(honest)) < homes]
+    r.line[more] = world.rng.lognormal(np.log(7), 0.6, len(more))
+    far = np.flatnonzero(world.atlas.places.lat < -20)
+    count = int(keys * room_in(world))
+    world.add(world.rng.choice(r.at, count), world.rng.choice(far, count))
+    r, calm_lines = world.relays, world.relays.line.copy()
+    for epoch in range(14):
+        r.line[:] = calm_lines + (calm_lines > 1) * evening_ms * (8 <= epoch < 12)
+        yield honest, game.play()
+
+
+def scatter(
+    game: Game,
+    country: float = 0,
+    late_ms: float = 25,
+    within_km: float = 600,
+    silent: float = 0,
+    answers: float = 1,
+    spread_km: float = 190,
+) -> Epochs:
+    """Each key is a town of its own around the honest, so that it is drawn as often as a town of one. All then call the
+    honest nearby slow, or are `silent`. `country` 1 keeps them to America. With `answers` 0 they only report so."""
+    world, atlas, honest = game.world, game.world.atlas, np.arange(len(game.world.relays))
+    towns = [(anchor, size) for anchor, size in world.towns() if not country or atlas.places.lon[anchor] < -50][:25]
+    anchors, sizes = np.array(towns).T
+    bases = world.rng.choice(anchors, 6000, p=np.sqrt(sizes) / np.sqrt(sizes).sum())
+    away = world.rng.uniform(55, spread_km, len(bases))
+    points = toward(atlas.places.point[bases], world.rng.normal(size=(len(bases), 3)), away)
+    taken, chosen = list(unit(world.relays.lat, world.relays.lon)[np.unique(world.relays.at, return_index=True)[1]]), []
+    for n, point in enumerate(points):
+        if len(chosen) < room_in(world) and km(point, np.array(taken)).min() > 51 and game.countries_at(point[None])[0]:
+            taken.append(point)
+            chosen.append(n)
+    added = world.add(bases[chosen])
+    game.claim(added, points[chosen])
+    r = world.relays
+    r.pad[added] += away[chosen] / KM_PER_MS
+    for _ in range(SETTLING_EPOCHS + 3):
+        game.play()
+
+    def event(a: Array, b: Array, ms: Array) -> Array:
+        is_hit = (
+            (r.colludes[a] != r.colludes[b])
+            & (atlas.km[r.at[a], r.at[b]] < within_km)
+            & (r.colludes[a] | (answers > 0))
+        )
+        return np.where(is_hit, np.inf if silent else ms + late_ms, ms)
+
+    for _ in range(10):
+        yield honest, game.play(event)
