@@ -53,12 +53,22 @@ TEST(Speculation, LeavesMostOfTheTimeAfterTheLastReportForJudging) {
 
 TEST(Speculation, ALateReportIsTakenInByASecondOne) {
   LateSender late;
-  late.scene.run_to_close(Seconds{-6});
+  late.scene.run_to_close(Seconds{-10});
   late.scene.node(1).submit(late.report());
   late.scene.run_epochs(1);
   EXPECT_EQ(late.scene.last_sealed().block->header.reports, 7);
   EXPECT_EQ(late.counter(7, "forecasts_made"), 3);  // One was in epoch 1.
   EXPECT_EQ(late.counter(7, "forecasts_used"), 2);
+}
+
+TEST(Speculation, IsNotBegunSoLateThatTheBlockWouldWaitForIt) {
+  LateSender late;
+  late.scene.run_to_close(Seconds{-3});
+  late.scene.node(1).submit(late.report());
+  late.scene.run_epochs(1);
+  EXPECT_EQ(late.scene.last_sealed().block->header.reports, 7);
+  EXPECT_EQ(late.counter(7, "forecasts_made"), 2);
+  EXPECT_EQ(late.counter(7, "forecasts_used"), 1);
 }
 
 TEST(Speculation, IsNotUsedByANodeThatHoldsAnotherReportOfTheSameRelay) {

@@ -20,7 +20,7 @@ auto when_asked(Work work) {
 }  // namespace
 
 // One attempt comes soon after the last reports were due, at a random time so that nodes which share a machine take
-// turns. If that is overtaken by a late report, another runs beside the voting.
+// turns. Another takes in late reports, and the last only late dealings.
 Speculation::Speculation(std::shared_ptr<const Context> context, const Roles& roles, const LocalState& local,
                          Outbox& outbox, const Pool& pool, Journal& journal, const Cutoff& cutoff,
                          const Bitmap& valid_dealings)
@@ -36,7 +36,7 @@ Speculation::Speculation(std::shared_ptr<const Context> context, const Roles& ro
   const auto last = local.archive.load<Decision>(Table::kDecision, context_->epoch() - 1);
   usual_reports_ = last && last->header.reports != 0 ? last->header.reports : context_->state.roster.size();
   const Milliseconds slack = outbox_.timeouts.report_slack;
-  leads_ = {Milliseconds{}, 3 * slack / 4 + Milliseconds(outbox_.random.below(slack.count() / 6 + 1))};
+  leads_ = {Milliseconds{}, slack / 5, 3 * slack / 4 + Milliseconds(outbox_.random.below(slack.count() / 6 + 1))};
 }
 
 void Speculation::advance(const Gossip& gossip) {
@@ -50,7 +50,8 @@ void Speculation::advance(const Gossip& gossip) {
   if (expects_more && !outbox_.due(last_report_at_ + outbox_.timeouts.request)) return;
   leads_.pop_back();
   sum_the_pool();
-  judge_the_pool();
+  // A judging runs to its end, so one that began any later could hold up that of the real block.
+  if (outbox_.now.steady < close - outbox_.timeouts.report_slack / 8) judge_the_pool();
 }
 
 void Speculation::judge_the_pool() {
