@@ -11,10 +11,10 @@ constexpr Ticks kSlowestVoter = 7 * kMs;
 void add_votes(const Evidence& evidence, std::span<const Footing> footings, std::uint32_t relay, std::uint16_t voice,
                scoring::Tally& tally) {
   const std::vector<Point>& centres = evidence.draw.towns.centres;
-  for (const Timing timing : evidence.timings_of(relay)) {
+  for (const Timing timing : evidence.timings_of(relay, {kNextTownKm, scoring::kRegion.value - 1})) {
     const Footing& voter = footings[timing.partner];
-    if (timing.km <= kNextTownKm || timing.km >= scoring::kRegion.value || !timing.theirs.asked()) continue;
-    if (!evidence.may_speak(timing.partner) || voter.in_doubt() || voter.line > kSlowestVoter) continue;
+    if (!timing.theirs.asked() || !evidence.may_speak(timing.partner) || voter.in_doubt() || voter.line > kSlowestVoter)
+      continue;
     const Point& there = centres[evidence.town_of(timing.partner)];
     tally.add(scoring::Offset::between(centres[evidence.town_of(relay)], there, {timing.km}),
               timing.theirs.unmarked().units, voice);

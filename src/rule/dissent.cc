@@ -72,7 +72,7 @@ struct MainParty {
   Flags estranged_next() const {
     return map_indices(evidence.size(), [&](std::uint32_t relay) -> std::uint8_t {
       int lead = 0;
-      for (const Timing timing : evidence.timings_of(relay)) {
+      for (const Timing timing : evidence.timings_of(relay, kAroundTown)) {
         if (is_met(relay, timing))
           lead += !timing.has_silence() && evidence.is_quick(timing.km, timing.slower()) ? 1 : -1;
       }
@@ -83,7 +83,7 @@ struct MainParty {
 
   Ticks gap_to(std::uint32_t relay) const {
     boost::container::small_vector<Ticks, kMostPartners> times;
-    for (const Timing timing : evidence.timings_of(relay)) {
+    for (const Timing timing : evidence.timings_of(relay, kAroundTown)) {
       if (is_met(relay, timing)) times.push_back(timing.has_silence() ? RoundTrip::kSlowest : timing.slower().units);
     }
     if (times.empty()) return 0;
@@ -119,9 +119,9 @@ Footing footing_alone(const Evidence& evidence, std::uint32_t relay) {
   for (const Timing timing : evidence.timings_of(relay)) {
     const RoundTrip time = timing.slower();
     if (time.answered()) footing.line = std::min(footing.line, time.units - evidence.curve.fastest(timing.km));
-    footing.vouches |= evidence.is_quick(timing.km, timing.own);
   }
-  footing.vouches &= evidence.may_speak(relay);
+  const auto is_quick = [&](const Timing& timing) { return evidence.is_quick(timing.km, timing.own); };
+  footing.vouches = evidence.may_speak(relay) && std::ranges::any_of(evidence.timings_of(relay, kNear), is_quick);
   return footing;
 }
 
@@ -129,11 +129,10 @@ Footing footing_alone(const Evidence& evidence, std::uint32_t relay) {
 // its claim does not allow. Colluders are so many of them once in forty epochs.
 bool is_discredited(const Evidence& evidence, std::uint32_t relay) {
   constexpr int kFewestStrangers = 5;
-  const auto is_against = [&](const Timing& timing) {
-    return (timing.theirs.units == RoundTrip::kNoAnswer || timing.beats_light()) &&
-           std::ranges::count(evidence.draw.strangers[relay], timing.partner) != 0;
+  const auto is_against = [](const Timing& timing) {
+    return timing.theirs.units == RoundTrip::kNoAnswer || timing.beats_light();
   };
-  return std::ranges::count_if(evidence.timings_of(relay), is_against) >= kFewestStrangers;
+  return evidence.count_strangers(relay, is_against) >= kFewestStrangers;
 }
 
 void find_split_towns(const Evidence& evidence, std::span<Footing> footings) {

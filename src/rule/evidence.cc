@@ -1,8 +1,10 @@
 #include "rule/evidence.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "audit/pairs.h"
+#include "base/error.h"
 #include "base/parallel.h"
 #include "geo/zone_map.h"
 
@@ -38,15 +40,47 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
       draw(drawn),
       own_(reports),
       theirs_(incoming(drawn.schedule, reports)),
-      km_(reports.size()) {
+      km_(reports.size()),
+      outward_(reports.size()),
+      rows_(size()) {
   const auto points =
       map_indices(size(), [&](std::uint32_t relay) { return point_at(subjects[relay].claim.position); });
-  bars_ = map_indices(size(), [&](std::uint32_t relay) {
-    for (std::uint32_t entry = draw.schedule.first[relay]; entry < draw.schedule.first[relay + 1]; ++entry)
-      km_[entry] = distance(points[relay], points[draw.schedule.partners[entry].value]).value;
-    return find_bar(relay);
+  for (const Subject& subject : subjects)
+    traits_.push_back(
+        {{}, subject.standing.record.witness, subject.is_unlisted, subject.families, subject.standing.tag});
+  in_batches(size(), [&](std::uint32_t first, std::uint32_t end) {
+    std::vector<std::uint8_t> columns(size(), kNoColumn);
+    for (std::uint32_t relay = first; relay < end; ++relay) {
+      rows_[relay] = lay_out(relay, points, columns);
+      traits_[relay].bar = find_bar(relay);
+    }
   });
   bar_rare_families();
+}
+
+// `columns` is by relay, and is left as it was, with no column for anybody.
+Evidence::Row Evidence::lay_out(std::uint32_t relay, std::span<const Point> points, std::span<std::uint8_t> columns) {
+  static const std::vector kBeltByKm = map_indices(kFarthest.value + 1, [](std::int32_t km) -> std::uint8_t {
+    return std::ranges::lower_bound(Belt::kEdgesKm, km) - Belt::kEdgesKm.begin() - 1;
+  });
+  const std::span partners = draw.schedule.partners_of({relay});
+  require(partners.size() < kNoColumn, "a relay has too many partners");
+  const std::span km = std::span(km_).subspan(draw.schedule.first[relay], partners.size());
+  const std::span outward = std::span(outward_).subspan(draw.schedule.first[relay], partners.size());
+  Row row{};
+  for (std::size_t column = 0; column < partners.size(); ++column) {
+    km[column] = distance(points[relay], points[partners[column].value]).value;
+    columns[partners[column].value] = column;
+  }
+  for (const std::uint16_t each : km) ++row.edges[kBeltByKm[each]];
+  std::partial_sum(row.edges.begin(), row.edges.end(), row.edges.begin());
+  for (std::size_t column = partners.size(); column-- > 0;) outward[--row.edges[kBeltByKm[km[column]]]] = column;
+
+  const auto column_of = [&](std::uint32_t other) { return other == Draw::kNobody ? kNoColumn : columns[other]; };
+  std::ranges::transform(draw.panels[relay], row.panel.begin(), column_of);
+  std::ranges::transform(draw.strangers[relay], row.strangers.begin(), column_of);
+  for (const RelayIndex partner : partners) columns[partner.value] = kNoColumn;
+  return row;
 }
 
 // A relay meets only those who share an address family with it. With IPv6 alone it could so keep out of the sight of
@@ -61,7 +95,7 @@ void Evidence::bar_rare_families() {
   const std::int64_t around = chord_squared(Kilometres{2 * kNextTownKm});
   std::vector<std::optional<bool>> is_rare(draw.towns.size());
   for (std::uint32_t relay = 0; relay < size(); ++relay) {
-    if (subjects[relay].families != kIpv6 || bars_[relay]) continue;
+    if (subjects[relay].families != kIpv6 || traits_[relay].bar) continue;
     const std::uint32_t own = town_of(relay);
     if (!is_rare[own]) {
       std::int64_t lead = 0;
@@ -69,7 +103,7 @@ void Evidence::bar_rare_families() {
         lead += chord_squared(draw.towns.centres[town], draw.towns.centres[own]) <= around ? leads[town] : 0;
       is_rare[own] = lead < 0;
     }
-    if (*is_rare[own]) bars_[relay] = Reason::kTooFewWitnesses;
+    if (*is_rare[own]) traits_[relay].bar = Reason::kTooFewWitnesses;
   }
 }
 
@@ -77,15 +111,15 @@ std::optional<Reason> Evidence::find_bar(std::uint32_t relay) const {
   if (!in_country(subjects[relay].claim)) return Reason::kOutsideCountry;
   int asked = 0;
   int answered = 0;
-  int accusers = 0;
   bool has_filed = false;
   for (const Timing timing : timings_of(relay)) {
     asked += timing.theirs.asked() ? 1 : 0;
     has_filed |= timing.own.answered();
     answered += timing.theirs.answered() ? 1 : 0;
-    if (subjects[timing.partner].is_unlisted) continue;  // Their number has no bound.
-    accusers += timing.beats_light() && std::ranges::count(draw.strangers[relay], timing.partner) != 0 ? 1 : 0;
   }
+  const int accusers = count_strangers(relay, [&](const Timing& timing) {
+    return timing.beats_light() && !traits_[timing.partner].is_unlisted;  // The unlisted can be any number.
+  });
   if (accusers >= kAccusers) return Reason::kContradicted;
   if (asked == 0 || 4 * asked < std::ssize(draw.schedule.partners_of({relay}))) return Reason::kTooFewWitnesses;
   // Colluders can report answers from the dead, and after a large loss they are over a sixth of those who ask.

@@ -1,6 +1,7 @@
 // One epoch's reports, laid out by the relay that they are about, and what they show of each without believing anyone.
 #pragma once
 
+#include <bitset>
 #include <ranges>
 
 #include "audit/finding.h"
@@ -40,6 +41,7 @@ struct Timing {
   std::int32_t km = 0;  // Between the claims.
   RoundTrip theirs;     // What the partner reports of the relay.
   RoundTrip own;
+  std::uint32_t entry = 0;  // In Schedule::partners.
 
   // The slower of the answers, so that neither end can make the pair look quick alone.
   RoundTrip slower() const {
@@ -49,6 +51,23 @@ struct Timing {
   bool has_silence() const { return theirs.units == RoundTrip::kNoAnswer || own.units == RoundTrip::kNoAnswer; }
   bool beats_light() const;  // By the partner's report, even if both claims are a little off.
 };
+
+// The partners whose claims are beyond one distance and within another.
+struct Belt {
+  static constexpr std::array kEdgesKm = {
+      -1, 50, kNextTownKm, 200, 300, kVouchingKm, scoring::kRegion.value - 1, kFarthest.value};
+
+  consteval Belt(std::int32_t beyond_km, std::int32_t within_km) : first(edge_at(beyond_km)), end(edge_at(within_km)) {}
+  static consteval std::size_t edge_at(std::int32_t km, std::size_t edge = 0) {
+    return kEdgesKm.at(edge) == km ? edge : edge_at(km, edge + 1);
+  }
+
+  std::size_t first;
+  std::size_t end;
+};
+
+inline constexpr Belt kNear{-1, kVouchingKm};
+inline constexpr Belt kAroundTown{-1, 200};  // It holds all of a relay's own town.
 
 // What it is made from must outlive it.
 class Evidence {
@@ -62,14 +81,37 @@ class Evidence {
   // In step with Schedule::partners_of.
   auto timings_of(std::uint32_t relay) const {
     return std::views::iota(draw.schedule.first[relay], draw.schedule.first[relay + 1]) |
-           std::views::transform([this](std::uint32_t entry) {
-             return Timing{draw.schedule.partners[entry].value, km_[entry], theirs_[entry], own_[entry]};
-           });
+           std::views::transform([this](std::uint32_t entry) { return timing_at(entry); });
+  }
+  // From one edge to the next outward, so that a branch on the distance is nearly free.
+  auto timings_of(std::uint32_t relay, Belt belt) const {
+    const std::uint32_t first = draw.schedule.first[relay];
+    const auto& edges = rows_[relay].edges;
+    return std::span(outward_.data() + first + edges[belt.first], edges[belt.end] - edges[belt.first]) |
+           std::views::transform([this, first](std::uint8_t column) { return timing_at(first + column); });
+  }
+  // Empty if that place in Draw::panels or Draw::strangers holds no partner.
+  std::optional<Timing> with_panel(std::uint32_t relay, std::size_t slot) const {
+    return timing_in(relay, rows_[relay].panel[slot]);
+  }
+  std::optional<Timing> with_stranger(std::uint32_t relay, std::size_t seat) const {
+    return timing_in(relay, rows_[relay].strangers[seat]);
+  }
+  // How many of its strangers pass a test. One who has two of its seats counts once.
+  int count_strangers(std::uint32_t relay, const auto& passes) const {
+    std::bitset<kNoColumn> passed;
+    for (const std::uint8_t column : rows_[relay].strangers) {
+      if (const auto timing = timing_in(relay, column); timing && passes(*timing)) passed.set(column);
+    }
+    return static_cast<int>(passed.count());
   }
 
   // Why no witness could get it verified: kOutsideCountry, kOffline, kContradicted or kTooFewWitnesses.
-  std::optional<Reason> bar(std::uint32_t relay) const { return bars_[relay]; }
-  bool may_speak(std::uint32_t relay) const { return record(relay).witness && !is_absent(relay) && !bar(relay); }
+  std::optional<Reason> bar(std::uint32_t relay) const { return traits_[relay].bar; }
+  bool is_witness(std::uint32_t relay) const { return traits_[relay].is_witness; }
+  bool may_speak(std::uint32_t relay) const { return is_witness(relay) && !traits_[relay].is_unlisted && !bar(relay); }
+  Families families(std::uint32_t relay) const { return traits_[relay].families; }
+  std::uint16_t tag(std::uint32_t relay) const { return traits_[relay].tag; }
   // Present or not. One that has been gone for a week does not, nor one whose room in the directory another has taken.
   bool counts_as_witness(std::uint32_t relay) const {
     const Subject& subject = subjects[relay];
@@ -88,13 +130,39 @@ class Evidence {
   const Draw& draw;
 
  private:
+  static constexpr std::uint8_t kNoColumn = UINT8_MAX;
+
+  // Places in a relay's list of partners.
+  struct Row {
+    std::array<std::uint8_t, Belt::kEdgesKm.size()> edges;  // In outward_.
+    std::array<std::uint8_t, kSlots> panel;
+    std::array<std::uint8_t, 2 * kRings> strangers;
+  };
+  // What every pair asks about a partner. Unlike the subjects, all of these fit in a core's cache.
+  struct Traits {
+    std::optional<Reason> bar;
+    bool is_witness;
+    bool is_unlisted;
+    Families families;
+    std::uint16_t tag;
+  };
+
+  Timing timing_at(std::uint32_t entry) const {
+    return {draw.schedule.partners[entry].value, km_[entry], theirs_[entry], own_[entry], entry};
+  }
+  std::optional<Timing> timing_in(std::uint32_t relay, std::uint8_t column) const {
+    return column == kNoColumn ? std::nullopt : std::optional(timing_at(draw.schedule.first[relay] + column));
+  }
+  Row lay_out(std::uint32_t relay, std::span<const Point> points, std::span<std::uint8_t> columns);
   std::optional<Reason> find_bar(std::uint32_t relay) const;
   void bar_rare_families();
 
   const Measurements& own_;
   Measurements theirs_;
   std::vector<std::uint16_t> km_;
-  std::vector<std::optional<Reason>> bars_;
+  std::vector<std::uint8_t> outward_;
+  std::vector<Row> rows_;
+  std::vector<Traits> traits_;
 };
 
 }  // namespace driftway::rule5

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <map>
 
 #include "base/parallel.h"
@@ -11,6 +10,7 @@
 #include "frozen/locate/locate_region.h"
 #include "geo/country_set.h"
 #include "rule/bearings.h"
+#include "rule/widest.h"
 
 namespace driftway::rule5 {
 namespace {
@@ -23,25 +23,41 @@ using ByPartner = boost::container::small_vector<T, kMostPartners>;
 
 // The quickest pairs with believed witnesses, fastest first. The k witnesses of one town share their routes, and weigh
 // √k.
-ByPartner<Sighting> sightings_of(const Hearing& hearing, std::span<const Point> points, std::uint32_t relay) {
-  ByPartner<std::uint64_t> ranked;  // The time, and then the witness.
-  for (const Timing timing : hearing.evidence.timings_of(relay)) {
-    if (hearing.proof.is_believed(timing.partner) && timing.theirs.answered() &&
-        (timing.own.answered() || !timing.beats_light()))
-      ranked.push_back(std::uint64_t{timing.slower().units} << 32 | timing.partner);
+DRIFTWAY_WIDEST ByPartner<Sighting> sightings_of(const Hearing& hearing, std::span<const Point> points,
+                                                 std::uint32_t relay) {
+  const auto timings = hearing.evidence.timings_of(relay);
+  std::array<std::int32_t, UINT8_MAX + 1> keys;  // The time, and then the witness's place among the partners.
+  keys.fill(INT32_MAX);
+  std::size_t heard = 0;
+  for (std::int32_t column = 0; const Timing timing : timings) {
+    keys[heard] = timing.slower().units << 8 | column++;
+    heard += hearing.proof.is_believed(timing.partner) &
+             (timing.theirs.answered() && (timing.own.answered() || !timing.beats_light()));
   }
-  boost::sort::pdqsort_branchless(ranked.begin(), ranked.end());
-  ranked.resize(std::min(ranked.size(), kMostSightings));
-  ByPartner<std::uint32_t> towns;
-  for (const std::uint32_t witness : ranked) towns.push_back(hearing.evidence.town_of(witness));
+  keys[heard] = INT32_MAX;
+  // For so few, counting the lesser keys in vector code is several times as quick as a sort.
+  std::array<std::int32_t, kMostSightings + 1> ranked;
+  for (const std::int32_t key : std::span(keys).first(heard)) {
+    std::uint32_t rank = 0;
+    for (std::size_t other = 0; other < (heard + 15) / 16 * 16; ++other) rank += keys[other] < key ? 1 : 0;
+    ranked[std::min<std::size_t>(rank, kMostSightings)] = key;
+  }
+  std::array<std::uint32_t, kMostSightings> towns;
+  towns.fill(UINT32_MAX);
+  ByPartner<Sighting> sightings;
+  for (const std::int32_t key : std::span(ranked).first(std::min(heard, kMostSightings))) {
+    const std::uint32_t witness = timings[key % 256].partner;
+    towns[sightings.size()] = hearing.evidence.town_of(witness);
+    sightings.push_back({points[witness], {static_cast<std::uint16_t>(key >> 8)}});
+  }
   static const auto kVoices = map_indices(kMostSightings, [](std::uint32_t others) -> std::uint16_t {
     return square_root(square(Sighting::kFullVoice) / (others + 1));
   });
-  ByPartner<Sighting> sightings;
-  for (std::size_t rank = 0; rank < ranked.size(); ++rank) {
-    sightings.push_back({points[static_cast<std::uint32_t>(ranked[rank])],
-                         {static_cast<std::uint16_t>(ranked[rank] >> 32)},
-                         kVoices[std::ranges::count(towns, towns[rank]) - 1]});
+  for (std::size_t rank = 0; rank < sightings.size(); ++rank) {
+    std::uint32_t alike = 0;
+#pragma GCC unroll 2
+    for (std::size_t other = 0; other < kMostSightings; ++other) alike += towns[other] == towns[rank] ? 1 : 0;
+    sightings[rank].voice = kVoices[alike - 1];
   }
   return sightings;
 }
@@ -50,11 +66,9 @@ Reason reason_of(const Hearing& hearing, std::uint32_t relay) {
   if (const std::optional<Reason> bar = hearing.evidence.bar(relay)) return *bar;
   if (hearing.passes(relay)) return Reason::kSupported;
   if (hearing.records[relay].proof_left > 0 || hearing.proof.footing(relay).is_contested()) return Reason::kContested;
-  const auto can_tell = [&](const Timing& timing) {
-    return hearing.proof.is_believed(timing.partner) && timing.km <= kVouchingKm;
-  };
-  return std::ranges::any_of(hearing.evidence.timings_of(relay), can_tell) ? Reason::kInconclusive
-                                                                           : Reason::kTooFewWitnesses;
+  const auto can_tell = [&](const Timing& timing) { return hearing.proof.is_believed(timing.partner); };
+  return std::ranges::any_of(hearing.evidence.timings_of(relay, kNear), can_tell) ? Reason::kInconclusive
+                                                                                  : Reason::kTooFewWitnesses;
 }
 
 // From even odds at a half, to 0 or 1 at log odds of 8.
@@ -73,8 +87,9 @@ std::vector<bool> proved_towns(const Hearing& hearing) {
   std::vector<bool> proved(evidence.draw.towns.size());
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     if (proved[evidence.town_of(relay)] || !hearing.proof.is_believed(relay)) continue;
-    proved[evidence.town_of(relay)] = std::ranges::any_of(
-        evidence.timings_of(relay), [&](const Timing& timing) { return is_from_other_place(hearing, relay, timing); });
+    proved[evidence.town_of(relay)] = std::ranges::any_of(evidence.timings_of(relay, kNear), [&](const Timing& timing) {
+      return is_from_other_place(hearing, relay, timing);
+    });
   }
   return proved;
 }
@@ -101,7 +116,7 @@ void state_support(const Hearing& hearing, const std::vector<bool>& proved, bool
   finding.within_km = kFarthest.value;
   if (!hearing.proof.proves(relay)) return;
   ByPartner<std::int32_t> bounds;
-  for (const Timing timing : hearing.evidence.timings_of(relay)) {
+  for (const Timing timing : hearing.evidence.timings_of(relay, kNear)) {
     const std::int32_t within = hearing.proof.within_km(relay, timing);
     if (within > kProofKm) continue;
     bounds.push_back(within);

@@ -19,7 +19,7 @@ Families families_proved(const Hearing& hearing, std::uint32_t relay) {
   int ipv6_lead = 0;
   int near_lead = 0;
   for (const Timing timing : hearing.evidence.timings_of(relay)) {
-    const Families shared = own & hearing.evidence.subjects[timing.partner].families;
+    const Families shared = own & hearing.evidence.families(timing.partner);
     const bool has_ipv6 = (shared & kIpv6) != 0 && !timing.theirs.is_ipv4_only();
     const int vote = (shared & kIpv6) == 0 || !timing.theirs.answered() ? 0 : has_ipv6 ? 1 : -1;
     ipv6_lead += vote;

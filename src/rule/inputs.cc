@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "audit/pairs.h"
 #include "base/parallel.h"
 #include "rule/bearings.h"
 #include "rule/log_scale.h"
@@ -66,15 +65,14 @@ std::vector<PairCode> pair_codes(const Evidence& evidence, std::span<const std::
       *code++ = {timing_code(evidence.curve, timing.km, timing.slower()), reports_code(timing), 0,
                  shares(1) | shares(0) << 1};
     }
-    for (const std::uint32_t stranger : draw.strangers[relay]) {
-      if (const auto entry = entry_of(draw.schedule, {relay}, {stranger})) codes[*entry].relation |= 8;
+    for (std::size_t seat = 0; seat < 2 * kRings; ++seat) {
+      if (const auto timing = evidence.with_stranger(relay, seat)) codes[timing->entry].relation |= 8;
     }
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
-      const auto entry = entry_of(draw.schedule, {relay}, {draw.panels[relay][slot]});
-      if (!entry) continue;
-      const Timing timing = evidence.timings_of(relay)[*entry - draw.schedule.first[relay]];
-      codes[*entry].relation |= 4;
-      codes[*entry].change = change_code(timing.slower(), remembered(evidence, relay, slot));
+      const std::optional<Timing> timing = evidence.with_panel(relay, slot);
+      if (!timing) continue;
+      codes[timing->entry].relation |= 4;
+      codes[timing->entry].change = change_code(timing->slower(), remembered(evidence, relay, slot));
     }
   });
   // Only the end that drew a pair remembers it. Partners ascend, so each relay's entries are met in their order.
@@ -97,11 +95,12 @@ Facts facts_of(const Evidence& evidence, const Proof& proof, std::uint32_t relay
   for (const Timing timing : evidence.timings_of(relay)) {
     const std::optional<Reason> bar = evidence.bar(timing.partner);
     partners +=
-        bar != Reason::kTooFewWitnesses && (bar != Reason::kOffline || evidence.record(timing.partner).witness) ? 1 : 0;
+        bar != Reason::kTooFewWitnesses && (bar != Reason::kOffline || evidence.is_witness(timing.partner)) ? 1 : 0;
     answers += timing.theirs.answered() ? 1 : 0;
-    provers += proof.within_km(relay, timing) <= kProofKm ? 1 : 0;
     filed |= timing.own.asked() && !evidence.subjects[relay].is_unlisted;
   }
+  for (const Timing timing : evidence.timings_of(relay, kNear))
+    provers += proof.within_km(relay, timing) <= kProofKm ? 1 : 0;
   const auto share = [](std::int64_t some, std::int64_t all) {
     return static_cast<std::int8_t>(
         std::clamp<std::int64_t>(kWholeFact * some / std::max<std::int64_t>(all, 1), -127, 127));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "rule/matrix.h"
 #include "rule/widest.h"
 
 namespace driftway::rule5 {
@@ -20,31 +21,43 @@ using Counts = Vector<Weights::kCounts>;
 using Votes = Vector<Weights::kVotes>;
 
 // What a relay's partners hear of it.
-struct Speech {
+struct alignas(64) Speech {
   Counts said;
-  Counts credit;
+  std::array<std::uint8_t, Weights::kCounts> credit;
 };
 
+// Relays that are judged together. They are neighbours, so that they hear many of the same speeches.
+struct Group {
+  Batch<std::uint32_t> relays;
+  Batch<State> states;
+  Speech* speeches;  // These are kept apart, on as few pages as can be.
+  Batch<Votes> votes;
+};
+
+struct Round {
+  const Weights::Round& tables;
+  Matrix<Weights::kState, Weights::kCounts> listener{tables.listener};
+  Matrix<Weights::kState, Weights::kCounts> speaker{tables.speaker};
+  Matrix<Weights::kState, Weights::kCounts> credit{tables.credit};
+  Matrix<Weights::kState, Weights::kVotes> vote{tables.vote};
+  Matrix<Weights::kState + Weights::kCounts + Weights::kVotes, Weights::kHidden> up{tables.up};
+  Matrix<Weights::kHidden, Weights::kState> down{tables.down};
+};
+
+// Calls take(relay, row, value) with each of a layer's outputs.
 template <std::size_t In, std::size_t Out>
-std::array<std::int32_t, Out> sums_of(const Layer<In, Out>& layer, const Vector<In>& in) {
-  std::array<std::int32_t, Out> sums;
-  for (std::size_t row = 0; row < Out; ++row) {
-    std::int32_t sum = 1 << (kWeightBits - 1);
+void through(const Matrix<In, Out>& layer, const Batch<Vector<In>>& inputs, auto take) {
+  const auto sums = layer.times(inputs);
+  const Vector<Out> bias = layer.bias;
+  for (std::size_t relay = 0; relay < kBatch; ++relay) {
 #pragma GCC unroll 1
-    for (std::size_t k = 0; k < In; ++k) sum += layer.rows[row][k] * in[k];
-    sums[row] = sum;
+    for (std::size_t row = 0; row < Out; ++row)
+      take(relay, row, ((sums[relay][row] + (1 << (kWeightBits - 1))) >> kWeightBits) + bias[row]);
   }
-  for (std::size_t row = 0; row < Out; ++row) sums[row] = (sums[row] >> kWeightBits) + layer.bias[row];
-  return sums;
 }
 
-template <std::size_t In, std::size_t Out>
-Vector<Out> through(const Layer<In, Out>& layer, const Vector<In>& in, std::int32_t least = -kLargestValue,
-                    std::int32_t most = kLargestValue) {
-  const std::array<std::int32_t, Out> sums = sums_of(layer, in);
-  Vector<Out> out;
-  for (std::size_t row = 0; row < Out; ++row) out[row] = static_cast<std::int16_t>(std::clamp(sums[row], least, most));
-  return out;
+std::int16_t bounded(std::int32_t value, std::int32_t least = -kLargestValue, std::int32_t most = kLargestValue) {
+  return static_cast<std::int16_t>(std::min(std::max(value, least), most));
 }
 
 // Divides by the root of the mean square, so no value is left over 8.
@@ -57,28 +70,54 @@ Vector<Weights::kState> normalised(const State& state) {
   return out;
 }
 
+Batch<Vector<Weights::kState>> normalised_states(const Group& group) {
+  Batch<Vector<Weights::kState>> inputs;
+  std::ranges::transform(group.states, inputs.begin(), normalised);
+  return inputs;
+}
+
 // Half of the logarithm of a count plus a quarter, less a half.
 std::int16_t log_of_count(std::uint32_t count) {
   return static_cast<std::int16_t>((logarithm(count + kOne / 4) - logarithm(kOne) + kOne) / (2 * kLogOne / kOne) -
                                    kOne / 2);
 }
 
-DRIFTWAY_WIDEST void speak(const Weights::Round& round, const State& state, Speech& speech, Votes& votes) {
-  const auto input = normalised(state);
-  speech = {through(round.speaker, input), through(round.credit, input, 0, kFullCount)};
-  votes = through(round.vote, input, 0, kFullCount);
+DRIFTWAY_WIDEST void speak(const Round& round, const Inputs& inputs, Group& group) {
+  const auto input = normalised_states(group);
+  through(round.speaker, input,
+          [&](auto relay, auto row, auto sum) { group.speeches[relay].said[row] = bounded(sum); });
+  through(round.credit, input,
+          [&](auto relay, auto row, auto sum) { group.speeches[relay].credit[row] = bounded(sum, 0, kFullCount); });
+  through(round.vote, input,
+          [&](auto relay, auto row, auto sum) { group.votes[relay][row] = bounded(sum, 0, kFullCount); });
+  for (std::size_t relay = 0; relay < kBatch; ++relay) {
+    if (is_phantom(inputs.facts[group.relays[relay]]))
+      std::tie(group.speeches[relay], group.votes[relay]) = std::pair<Speech, Votes>{};
+  }
 }
 
-DRIFTWAY_WIDEST void listen(const Weights::Round& round, std::span<const RelayIndex> partners, const PairCode* codes,
-                            const Speech* speeches, const std::int16_t* logs, const Votes& polled, State& state) {
-  const auto input = normalised(state);
-  const Counts own = through(round.listener, input);
+// Where each relay's speech is, and who hears it over which pair.
+struct Audience {
+  const Schedule& schedule;
+  const Inputs& inputs;
+  std::vector<const Speech*> speeches;
+};
+
+std::array<std::uint16_t, Weights::kCounts> counts_of(const Weights::Round& round, const Audience& audience,
+                                                      std::uint32_t relay, std::uint32_t next, const Counts& own) {
+  const std::span partners = audience.schedule.partners_of({relay});
+  const std::span later = audience.schedule.partners_of({next});
+  const std::span codes = audience.schedule.part_of(audience.inputs.pairs, {relay});
   std::array<std::uint16_t, Weights::kCounts> counts{};
-  for (const RelayIndex partner : partners) __builtin_prefetch(&speeches[partner.value]);
-  for (const RelayIndex partner : partners) {
-    const PairCode code = *codes++;
-    const Speech& speech = speeches[partner.value];
-#pragma GCC unroll 1
+  for (std::size_t pair = 0; pair < partners.size(); ++pair) {
+    if (pair < later.size()) {
+      const Speech& ahead = *audience.speeches[later[pair].value];
+      for (const void* line : std::array<const void*, 3>{&ahead.said.front(), &ahead.said.back(), &ahead.credit})
+        __builtin_prefetch(line);
+    }
+    const PairCode code = codes[pair];
+    const Speech& speech = *audience.speeches[partners[pair].value];
+#pragma GCC unroll 2
     for (std::size_t k = 0; k < Weights::kCounts; ++k) {
       const auto sum = static_cast<std::int16_t>(own[k] + speech.said[k] + round.timing[code.timing][k] +
                                                  round.reports[code.reports][k] + round.change[code.change][k] +
@@ -87,32 +126,67 @@ DRIFTWAY_WIDEST void listen(const Weights::Round& round, std::span<const RelayIn
       counts[k] += static_cast<std::uint16_t>(met * speech.credit[k] + kOne / 2) / kOne;
     }
   }
-  Vector<Weights::kState + Weights::kCounts + Weights::kVotes> all;
-  auto* const heard = std::ranges::copy(input, all.data()).out;
-  std::ranges::copy(polled,
-                    std::ranges::transform(counts, heard, [&](std::uint16_t count) { return logs[count]; }).out);
-  const State change = sums_of(round.down, through(round.up, all, 0));
-  for (std::size_t k = 0; k < Weights::kState; ++k) state[k] += change[k];
+  return counts;
+}
+
+DRIFTWAY_WIDEST void listen(const Round& round, const Audience& audience, const std::int16_t* logs, Group& group) {
+  for (const std::uint32_t relay : group.relays) {
+    for (std::uint32_t entry = audience.schedule.first[relay]; entry < audience.schedule.first[relay + 1];
+         entry += 16) {
+      __builtin_prefetch(&audience.schedule.partners[entry], 0, 2);
+      __builtin_prefetch(&audience.inputs.pairs[entry], 0, 2);
+    }
+  }
+  const auto input = normalised_states(group);
+  Batch<Counts> own;
+  through(round.listener, input, [&](auto relay, auto row, auto sum) { own[relay][row] = bounded(sum); });
+  Batch<Vector<Weights::kState + Weights::kCounts + Weights::kVotes>> all;
+  for (std::size_t relay = 0; relay < kBatch; ++relay) {
+    const auto counts =
+        counts_of(round.tables, audience, group.relays[relay], group.relays[(relay + 1) % kBatch], own[relay]);
+    auto* const heard = std::ranges::copy(input[relay], all[relay].data()).out;
+    std::ranges::copy(group.votes[relay],
+                      std::ranges::transform(counts, heard, [&](std::uint16_t count) { return logs[count]; }).out);
+  }
+  Batch<Vector<Weights::kHidden>> hidden;
+  through(round.up, all, [&](auto relay, auto row, auto sum) { hidden[relay][row] = bounded(sum, 0); });
+  through(round.down, hidden, [&](auto relay, auto row, auto sum) { group.states[relay][row] += sum; });
 }
 
 // Replaces each relay's votes by the logarithms of their sums over its town, its country and the world.
-void poll(const Inputs& inputs, std::vector<Votes>& votes) {
+void poll(const Inputs& inputs, std::span<Group> groups) {
   constexpr int kWorldBits = 6;
-  for (std::size_t level = 0, first = 0; level < Weights::kVotesOf.size(); first += Weights::kVotesOf[level++]) {
-    const std::size_t width = Weights::kVotesOf[level];
-    const bool is_world = level + 1 == Weights::kVotesOf.size();
-    const auto place_of = [&](std::size_t relay) { return is_world ? 0 : inputs.groups[relay][level] * width; };
-    std::vector<std::int32_t> sums;
-    for (std::size_t relay = 0; relay < votes.size(); ++relay) {
-      sums.resize(std::max(sums.size(), place_of(relay) + width));
-      for (std::size_t k = 0; k < width; ++k) sums[place_of(relay) + k] += votes[relay][first + k];
+  const std::size_t relays = inputs.facts.size();
+  const auto places_of = [&](std::size_t seat) {
+    const auto [town, country] = inputs.groups[groups[seat / kBatch].relays[seat % kBatch]];
+    return std::array<std::size_t, 3>{town, country, 0};
+  };
+  std::vector<std::array<std::int32_t, Weights::kVotes>> sums(1);
+  const auto each_vote = [&](auto visit) {
+    for (std::size_t seat = 0; seat < relays; ++seat) {
+      const auto places = places_of(seat);
+      sums.resize(std::max(sums.size(), std::ranges::max(places) + 1));
+      for (std::size_t level = 0, first = 0; level < places.size(); first += Weights::kVotesOf[level++]) {
+        for (std::size_t k = first; k < first + Weights::kVotesOf[level]; ++k)
+          visit(groups[seat / kBatch].votes[seat % kBatch][k], sums[places[level]][k]);
+      }
     }
-    for (std::int32_t& sum : sums) sum = log_of_count(is_world ? sum >> kWorldBits : sum);
-    for (std::size_t relay = 0; relay < votes.size(); ++relay) {
-      for (std::size_t k = 0; k < width; ++k)
-        votes[relay][first + k] = static_cast<std::int16_t>(sums[place_of(relay) + k]);
-    }
-  }
+  };
+  each_vote([](std::int16_t vote, std::int32_t& sum) { sum += vote; });
+  for (std::int32_t& sum : std::span(sums.front()).last(Weights::kVotesOf.back())) sum >>= kWorldBits;
+  for (std::int32_t& sum : std::views::join(sums)) sum = log_of_count(sum);
+  each_vote([](std::int16_t& vote, std::int32_t sum) { vote = static_cast<std::int16_t>(sum); });
+}
+
+// The last group is filled up with copies of its last relay, which nobody hears.
+std::vector<Group> groups_of(const Inputs& inputs) {
+  std::vector order = map_indices(inputs.facts.size(), [](std::uint32_t relay) { return relay; });
+  std::ranges::stable_sort(
+      order, {}, [&](std::uint32_t relay) { return std::pair{inputs.groups[relay][1], inputs.groups[relay][0]}; });
+  std::vector<Group> groups((order.size() + kBatch - 1) / kBatch);
+  for (std::size_t seat = 0; seat < groups.size() * kBatch; ++seat)
+    groups[seat / kBatch].relays[seat % kBatch] = order[std::min(seat, order.size() - 1)];
+  return groups;
 }
 
 }  // namespace
@@ -120,30 +194,41 @@ void poll(const Inputs& inputs, std::vector<Votes>& votes) {
 std::vector<Opinion> opinions_of(const Weights& weights, std::span<const Subject> subjects, const Schedule& schedule,
                                  const Inputs& inputs) {
   static const std::vector<std::int16_t> kLogs = map_indices(kMostPartners * kFullCount + 1, log_of_count);
-  std::vector<State> states = map_indices(subjects.size(), [&](std::uint32_t relay) {
-    Vector<kFacts + 2 * kOutputs> known;
+  std::vector<Group> groups = groups_of(inputs);
+  const auto for_each_group = [&](auto work) {
+    in_parallel(groups.size(), loop_threads, [&](std::size_t group) { work(groups[group]); });
+  };
+  Audience audience{schedule, inputs, std::vector<const Speech*>(subjects.size())};
+  std::vector<Speech> speeches(groups.size() * kBatch);
+  for (std::size_t seat = 0; seat < subjects.size(); ++seat) {
+    if (seat % kBatch == 0) groups[seat / kBatch].speeches = &speeches[seat];
+    audience.speeches[groups[seat / kBatch].relays[seat % kBatch]] = &speeches[seat];
+  }
+
+  for_each_group([&, first = Matrix(weights.first)](Group& group) {
+    Batch<Vector<kFacts + 2 * kOutputs>> known;
     const auto widened = [](std::int8_t value) { return static_cast<std::int16_t>(value * (kOne / kWholeFact)); };
-    auto* const rest = std::ranges::transform(inputs.facts[relay], known.data(), widened).out;
-    std::ranges::transform(subjects[relay].standing.repute.memory, rest, widened);
-    return sums_of(weights.first, known);
+    for (std::size_t relay = 0; relay < kBatch; ++relay) {
+      auto* const rest = std::ranges::transform(inputs.facts[group.relays[relay]], known[relay].data(), widened).out;
+      std::ranges::transform(subjects[group.relays[relay]].standing.repute.memory, rest, widened);
+    }
+    through(first, known, [&](auto relay, auto row, auto sum) { group.states[relay][row] = sum; });
   });
-  std::vector<Speech> speeches(subjects.size());
-  std::vector<Votes> votes(subjects.size());
-  for (const Weights::Round& round : weights.rounds) {
-    for_each_index(states.size(), [&](std::uint32_t relay) {
-      if (is_phantom(inputs.facts[relay]))
-        votes[relay] = {};
-      else
-        speak(round, states[relay], speeches[relay], votes[relay]);
-    });
-    poll(inputs, votes);
-    for_each_index(states.size(), [&](std::uint32_t relay) {
-      listen(round, schedule.partners_of({relay}), inputs.pairs.data() + schedule.first[relay], speeches.data(),
-             kLogs.data(), votes[relay], states[relay]);
+  for (const Weights::Round& tables : weights.rounds) {
+    const Round round{tables};
+    for_each_group([&](Group& group) { speak(round, inputs, group); });
+    poll(inputs, groups);
+    for_each_group([&](Group& group) { listen(round, audience, kLogs.data(), group); });
+  }
+  std::vector<Opinion> opinions(subjects.size());
+  const Matrix last(weights.last);
+  for (const Group& group : groups) {
+    through(last, normalised_states(group), [&](auto relay, auto row, auto sum) {
+      if (relay == 0 || group.relays[relay] != group.relays[relay - 1])
+        opinions[group.relays[relay]][row] = bounded(sum);
     });
   }
-  return map_indices(states.size(),
-                     [&](std::uint32_t relay) { return through(weights.last, normalised(states[relay])); });
+  return opinions;
 }
 
 std::array<std::int8_t, 2 * kOutputs> memory_with(const Standing& standing, const Opinion& opinion) {

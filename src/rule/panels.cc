@@ -1,6 +1,5 @@
 #include "rule/panels.h"
 
-#include "audit/pairs.h"
 #include "base/parallel.h"
 #include "rule/log_scale.h"
 
@@ -39,25 +38,22 @@ Ticks time_of_code(std::uint8_t code) {
 Slot remembered(const Evidence& evidence, std::uint32_t relay, std::size_t slot) {
   const Slot& kept = evidence.subjects[relay].standing.panel[slot];
   const std::uint32_t partner = evidence.draw.panels[relay][slot];
-  return partner != Draw::kNobody && kept.tag != 0 && kept.tag == evidence.subjects[partner].standing.tag ? kept
-                                                                                                          : Slot{};
+  return partner != Draw::kNobody && kept.tag != 0 && kept.tag == evidence.tag(partner) ? kept : Slot{};
 }
 
 std::vector<Standing> aged_standings(const Evidence& evidence) {
   const std::vector<std::uint16_t> tags = tags_of(evidence.subjects);
   return map_indices(evidence.size(), [&](std::uint32_t relay) {
-    const Schedule& schedule = evidence.draw.schedule;
     Standing standing = evidence.subjects[relay].standing;
     standing.age = std::min(standing.age + 1, int{Standing::kOldest});
     standing.tag = tags[relay];
     if (evidence.bar(relay)) return standing;  // Nobody sheds its past by keeping out of sight.
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
       Slot& kept = standing.panel[slot] = remembered(evidence, relay, slot);
-      const std::uint32_t partner = evidence.draw.panels[relay][slot];
-      if (partner == Draw::kNobody) continue;
-      kept.tag = tags[partner];
-      const std::uint32_t column = entry_of(schedule, {relay}, {partner}).value() - schedule.first[relay];
-      const RoundTrip time = evidence.timings_of(relay)[column].slower();
+      const std::optional<Timing> timing = evidence.with_panel(relay, slot);
+      if (!timing) continue;
+      kept.tag = tags[timing->partner];
+      const RoundTrip time = timing->slower();
       if (!time.answered()) continue;
       kept.last = time_code(time);
       kept.least = std::min(kept.least, kept.last);

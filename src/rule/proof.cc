@@ -106,8 +106,8 @@ std::int32_t Proof::find_within_km(std::uint32_t relay) const {
   const bool is_first = !evidence_->record(relay).anchor;
   const int agreeing = is_first ? kFirstVote : kRenewingVote;
   int allowing_in_town = 0;
-  for (const Timing timing : evidence_->timings_of(relay)) {
-    if (timing.km > kVouchingKm || !timing.theirs.asked()) continue;
+  for (const Timing timing : evidence_->timings_of(relay, kNear)) {
+    if (!timing.theirs.asked()) continue;
     const bool is_neighbour = evidence_->town_of(timing.partner) == town;
     const bool is_bystander = !is_neighbour && is_believed(timing.partner) && !footings_[timing.partner].estranged;
     if (!is_heard(relay, timing) && !is_bystander) continue;

@@ -1,0 +1,45 @@
+#include "rule/matrix.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace driftway::rule5 {
+namespace matrix_test {
+namespace {
+
+// The first row and the first relay have the largest numbers that are allowed.
+template <std::size_t In, std::size_t Out>
+void expect_plain_sums() {
+  Random random(Digest{}, "matrix");
+  const auto fill = [&](auto& vectors) {
+    for (std::int16_t& value : std::views::join(vectors))
+      value = static_cast<std::int16_t>(static_cast<int>(random.below(2 * Weights::kLargest)) - Weights::kLargest);
+    vectors.front().fill(-Weights::kLargest);
+  };
+  Layer<In, Out> layer{};
+  Batch<Vector<In>> inputs;
+  fill(layer.rows);
+  fill(inputs);
+  for (const std::size_t width : vector_widths()) {
+    const auto sums = Matrix(layer).times(inputs, width);
+    for (std::size_t relay = 0; relay < kBatch; ++relay) {
+      for (std::size_t row = 0; row < Out; ++row) {
+        std::int64_t sum = 0;
+        for (std::size_t k = 0; k < In; ++k) sum += layer.rows[row][k] * inputs[relay][k];
+        ASSERT_EQ(sums[relay][row], sum) << width << " bytes, relay " << relay << ", row " << row;
+      }
+    }
+  }
+}
+
+TEST(Matrix, GivesThePlainSumsInEveryWidthOfVector) {
+  expect_plain_sums<2, 1>();
+  expect_plain_sums<40, 64>();
+  expect_plain_sums<64, 5>();
+  expect_plain_sums<96, 96>();
+}
+
+}  // namespace
+}  // namespace matrix_test
+}  // namespace driftway::rule5
