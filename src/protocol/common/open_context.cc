@@ -6,4 +6,6 @@ std::shared_ptr<const Context> open_context(std::shared_ptr<const Network> netwo
   return std::make_shared<const Context>(std::move(network), std::move(state));
 }
 
+std::shared_ptr<const Block> hold_block(Block block) { return std::make_shared<const Block>(std::move(block)); }
+
 }  // namespace driftway

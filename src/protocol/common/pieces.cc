@@ -64,15 +64,16 @@ std::uint16_t short_part_tag(std::uint64_t salt, const Part& part) {
   return 1 + salted_hash(salt, part.bytes) % std::numeric_limits<std::uint16_t>::max();
 }
 
-Piece piece_for(const WantedPiece& wanted, std::uint64_t salt, std::span<const Part> parts, std::vector<Digest> path) {
+Piece piece_for(const WantedPiece& wanted, std::uint64_t salt, std::span<const Part* const> parts,
+                std::vector<Digest> path) {
   Piece piece{.number = wanted.number, .path = std::move(path)};
   const std::uint32_t first = PieceRange::of(wanted.number).first;
-  for (const Part& part : parts) {
-    const std::uint32_t offset = part.slot - first;
-    if (offset < wanted.tags.size() && wanted.tags[offset] == short_part_tag(salt, part)) {
+  for (const Part* part : parts) {
+    const std::uint32_t offset = part->slot - first;
+    if (offset < wanted.tags.size() && wanted.tags[offset] == short_part_tag(salt, *part)) {
       piece.as_held.add(offset);
     } else {
-      piece.parts.push_back(part);
+      piece.parts.push_back(*part);
     }
   }
   return piece;
@@ -81,13 +82,17 @@ Piece piece_for(const WantedPiece& wanted, std::uint64_t salt, std::span<const P
 PiecedBlock::PiecedBlock(std::shared_ptr<const Block> block) : block_(std::move(block)) {
   std::vector<Digest> of_reports;
   for (const std::uint32_t number : pieces_of(Outline::of(*block_)).members()) {
-    std::vector<const Part*> parts;
-    for (const Part& part : parts_of(number)) parts.push_back(&part);
-    digests_[number] = piece_digest(block_->header, number, parts);
+    digests_[number] = piece_digest(block_->header, number, parts_of(number));
     if (PieceRange::of(number).section == Section::kReports) of_reports.push_back(digests_[number]);
   }
   above_reports_ = MerkleTree(std::move(of_reports));
   if (block_->header.has_parts_tree) above_others_ = other_parts_tree(block_->body);
+}
+
+std::vector<const Part*> PiecedBlock::parts_of(std::uint32_t number) const {
+  std::vector<const Part*> parts;
+  for (const Part& part : PieceRange::of(number).in(block_->body)) parts.push_back(&part);
+  return parts;
 }
 
 std::vector<std::uint32_t> PiecedBlock::tags(std::uint64_t salt) const {

@@ -27,7 +27,8 @@ std::uint32_t piece_tag(std::uint64_t salt, const Digest& digest);
 std::uint16_t short_part_tag(std::uint64_t salt, const Part& part);  // Never 0.
 
 // Leaves out the parts that the asker holds.
-Piece piece_for(const WantedPiece& wanted, std::uint64_t salt, std::span<const Part> parts, std::vector<Digest> path);
+Piece piece_for(const WantedPiece& wanted, std::uint64_t salt, std::span<const Part* const> parts,
+                std::vector<Digest> path);
 
 // A whole block, ready to be served.
 class PiecedBlock {
@@ -38,7 +39,7 @@ class PiecedBlock {
   Piece piece(const WantedPiece& wanted, std::uint64_t salt) const;
 
  private:
-  std::span<const Part> parts_of(std::uint32_t number) const { return PieceRange::of(number).in(block_->body); }
+  std::vector<const Part*> parts_of(std::uint32_t number) const;
 
   std::shared_ptr<const Block> block_;
   std::map<std::uint32_t, Digest> digests_;

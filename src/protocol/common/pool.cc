@@ -3,7 +3,7 @@
 namespace driftway {
 namespace {
 
-constexpr std::uint32_t kSlotsInAPage = 64;
+constexpr std::uint32_t kSlotsInAPage = std::tuple_size_v<Pool::Page>;
 
 }  // namespace
 
@@ -14,9 +14,9 @@ void Pool::add(Topic topic, Part part) {
   slots.held.add(slot);
   bytes_added_ += part.bytes.size();
   if (slots.pages.size() <= slot / kSlotsInAPage) slots.pages.resize(slot / kSlotsInAPage + 1);
-  std::vector<Part>& page = slots.pages[slot / kSlotsInAPage];
-  page.resize(kSlotsInAPage);
-  page[slot % kSlotsInAPage] = std::move(part);
+  std::shared_ptr<Page>& page = slots.pages[slot / kSlotsInAPage];
+  if (page.use_count() != 1) page = page ? std::make_shared<Page>(*page) : std::make_shared<Page>();
+  (*page)[slot % kSlotsInAPage] = std::move(part);
   arrivals_.push_back({topic, slot});
   ++additions_;
 }
@@ -34,7 +34,7 @@ const Bitmap& Pool::held(Topic topic) const {
 const Part* Pool::find(Topic topic, std::uint32_t slot) const {
   const auto slots = topics_.find(topic);
   if (slots == topics_.end() || !slots->second.held.has(slot)) return nullptr;
-  return &slots->second.pages[slot / kSlotsInAPage][slot % kSlotsInAPage];
+  return &(*slots->second.pages[slot / kSlotsInAPage])[slot % kSlotsInAPage];
 }
 
 std::vector<Part> Pool::copy(Topic topic, const Bitmap& slots) const {

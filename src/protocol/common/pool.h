@@ -12,9 +12,10 @@ struct PoolArrival {
 // The checked items of the open epoch. A slot keeps the first item that reaches it, which bounds the pool.
 class Pool {
  public:
+  using Page = std::array<Part, 64>;
   struct Slots {
     Bitmap held;
-    std::vector<std::vector<Part>> pages;  // By slot. Each is empty until it has a part.
+    std::vector<std::shared_ptr<Page>> pages;  // By slot. Null until it has a part. Copies of a pool share them.
   };
 
   void add(Topic topic, Part part);

@@ -1,10 +1,12 @@
 #include "protocol/epoch/candidates.h"
 
+#include "protocol/common/open_context.h"
+
 #include "protocol/peers/subscriptions.h"
 
 namespace driftway {
 
-void Candidates::restore(Block block) { remember(std::make_shared<const Block>(std::move(block))); }
+void Candidates::restore(Block block) { remember(hold_block(std::move(block))); }
 
 Digest Candidates::hold(Block valid_block) {
   const Digest hash = valid_block.header.hash();
@@ -44,6 +46,7 @@ void Candidates::pursue_final(const Digest& hash) {
   std::erase_if(fetches_, [&](const auto& fetch) { return fetch.first != hash; });
   if (auto whole = std::exchange(ahead_, {})[hash]) remember(std::move(whole));
   if (is_lacking(hash)) fetch(hash, {});
+  pushed_.clear();
 }
 
 // Its sender may have made it up, so one that is larger than usual waits until it is final.
@@ -77,6 +80,7 @@ void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
 }
 
 void Candidates::on_pushed(LinkId link, const Message& message) {
+  if (pursuing_final_) return;
   if (const auto* outline = std::get_if<Outline>(&message)) {
     std::erase_if(pushed_, [this](const auto& other) { return !peers_.all().contains(other.first); });
     pushed_[link] = {{outline->header, outline->slots}};
@@ -98,7 +102,7 @@ void Candidates::on_fetched(Block block) {
   const Digest hash = block.header.hash();
   fetches_.erase(hash);
   if (ahead_.contains(hash)) {
-    ahead_[hash] = std::make_shared<const Block>(std::move(block));
+    ahead_[hash] = hold_block(std::move(block));
     return;
   }
   pursuing_final_ ? restore(std::move(block)) : check(std::move(block));
@@ -121,7 +125,7 @@ const PiecePuzzle* Candidates::find_in_pieces(const Digest& hash) const {
 void Candidates::check(Block block) {
   BySection<Bitmap> trusted = pool_.slots_shared_with(block.body);
   trusted[Section::kDealings] = trusted[Section::kDealings] & valid_dealings_;
-  const auto shared = std::make_shared<const Block>(std::move(block));
+  const auto shared = hold_block(std::move(block));
   checking_.emplace(shared->header.hash(), shared);
   outbox_.run(
       lifetime_,

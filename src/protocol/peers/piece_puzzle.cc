@@ -4,7 +4,8 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostGuides = 4;
-constexpr std::size_t kOneDiffersIn = 8;  // Of all the parts that are held.
+constexpr std::size_t kMostBytesAroundAPart = 7;  // Its slot and its length.
+constexpr std::size_t kOneDiffersIn = 8;          // Of all the parts that are held.
 
 std::size_t usual_part_bytes(Section section, const Genesis& genesis, std::size_t relays) {
   constexpr std::size_t kRelaysInAListByte = 16;
@@ -28,7 +29,7 @@ bool PiecePuzzle::Guide::take(std::uint32_t number, const std::shared_ptr<const 
   if (!lacking.has(number) || tags.at(number) != piece_tag(salt, piece->digest)) return false;
   lacking.remove(number);
   fetched[number] = piece;
-  for (const Part& part : piece->parts) bytes += part.bytes.size();
+  bytes += piece->bytes;
   return true;
 }
 
@@ -85,14 +86,12 @@ void PiecePuzzle::add_guide(Outline outline, const PieceTags& tags) {
   guides_.push_back(std::move(guide));
 }
 
-PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
-  const std::uint32_t number = piece.number;
-  if (guides_that_lack(number) == 0) return Fit::kNotNeeded;
-  const PieceRange range = PieceRange::of(number);
-  std::vector<const Part*> parts;
-  parts.reserve(piece.parts.size());
-  for (const Part& part : piece.parts) parts.push_back(&part);
+std::vector<const Part*> PiecePuzzle::parts_of(const Piece& piece) const {
+  const PieceRange range = PieceRange::of(piece.number);
   require(piece.as_held.bound() <= range.end - range.first, "a part is not of its piece");
+  std::vector<const Part*> parts;
+  parts.reserve(piece.parts.size() + piece.as_held.count());
+  for (const Part& part : piece.parts) parts.push_back(&part);
   for (const std::uint32_t offset : piece.as_held.members()) {
     parts.push_back(held(range.section, range.first + offset));
     require(parts.back() != nullptr, "a part was left out that is not held");
@@ -101,18 +100,26 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   require(std::ranges::adjacent_find(parts, {}, &Part::slot) == parts.end() &&
               (parts.empty() || (parts.front()->slot >= range.first && parts.back()->slot < range.end)),
           "a part is not of its piece");
+  return parts;
+}
 
-  const auto solved = std::make_shared<Solved>(Solved{.digest = piece_digest(*header_, number, parts)});
-  for (const Part* part : parts) solved->parts.push_back(*part);
-  const std::size_t bytes = encode(solved->parts).size();
+PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
+  const std::uint32_t number = piece.number;
+  if (guides_that_lack(number) == 0) return Fit::kNotNeeded;
+  const std::vector<const Part*> parts = parts_of(piece);
+  const auto solved = std::make_shared<Solved>(Solved{piece, piece_digest(*header_, number, parts)});
+  for (const Part* part : parts) solved->bytes += part->bytes.size();
+  const std::size_t bytes = solved->bytes + parts.size() * kMostBytesAroundAPart;
   bytes_added_ += bytes;
   if (bytes > kLargestPieceBytes) return Fit::kWrong;  // It could not be passed on.
+
   const bool is_checked = has_path(*header_, number) && !piece.path.empty();
   if (is_checked) {
     // Not always a lie: once in 65,535 times two reports have one tag.
     if (!is_in_block(*header_, number, solved->digest, piece.path)) return Fit::kWrong;
-    solved->path = piece.path;
     checked_[number] = solved;
+  } else {
+    solved->piece.path.clear();
   }
   bool fits = is_checked;
   for (Guide& guide : guides_) fits |= guide.take(number, solved);
@@ -124,18 +131,17 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   return has_path(*header_, number) ? Fit::kWrong : Fit::kDisputed;
 }
 
-void PiecePuzzle::append_piece(const Guide& guide, std::uint32_t number, std::vector<Part>& to) const {
-  if (const auto found = guide.fetched.find(number); found != guide.fetched.end()) {
-    to.insert(to.end(), found->second->parts.begin(), found->second->parts.end());
-    return;
-  }
-  const std::vector<const Part*> parts = held_parts(guide.outline, number).value();
-  for (const Part* part : parts) to.push_back(*part);
+std::vector<const Part*> PiecePuzzle::parts_of(const Guide& guide, std::uint32_t number) const {
+  const auto found = guide.fetched.find(number);
+  return found != guide.fetched.end() ? parts_of(found->second->piece) : held_parts(guide.outline, number).value();
 }
 
 Block PiecePuzzle::assemble(const Guide& guide) const {
   Block block{guide.outline.header};
-  for (const auto& [number, tag] : guide.tags) append_piece(guide, number, block.body[PieceRange::of(number).section]);
+  for (const auto& [number, tag] : guide.tags) {
+    std::vector<Part>& section = block.body[PieceRange::of(number).section];
+    for (const Part* part : parts_of(guide, number)) section.push_back(*part);
+  }
   return block;
 }
 
@@ -183,12 +189,10 @@ std::size_t PiecePuzzle::expected_bytes(std::uint32_t number) const { return exp
 std::optional<Piece> PiecePuzzle::piece(const WantedPiece& wanted, std::uint64_t salt) const {
   const std::uint32_t number = wanted.number;
   if (const auto found = checked_.find(number); found != checked_.end())
-    return piece_for(wanted, salt, found->second->parts, found->second->path);
+    return piece_for(wanted, salt, parts_of(found->second->piece), found->second->piece.path);
   if (guides_.empty() || !guides_.back().tags.contains(number) || guides_.back().lacking.has(number))
     return std::nullopt;
-  std::vector<Part> parts;
-  append_piece(guides_.back(), number, parts);
-  return piece_for(wanted, salt, parts, {});
+  return piece_for(wanted, salt, parts_of(guides_.back(), number), {});
 }
 
 }  // namespace driftway

@@ -18,9 +18,9 @@ using PartsBySlot = BySection<std::map<std::uint32_t, Part>>;
 class PiecePuzzle {
  public:
   struct Solved {
-    std::vector<Part> parts;
+    Piece piece;  // As it came, but with a path only if that holds.
     Digest digest;
-    std::vector<Digest> path;
+    std::size_t bytes = 0;  // With the parts that are held.
   };
   enum class Fit : std::uint8_t { kNew, kNotNeeded, kWrong, kDisputed };  // Disputed: it, or every guide, is false.
 
@@ -56,7 +56,8 @@ class PiecePuzzle {
 
   const Part* held(Section section, std::uint32_t slot) const;
   std::optional<std::vector<const Part*>> held_parts(const Outline& outline, std::uint32_t number) const;
-  void append_piece(const Guide& guide, std::uint32_t number, std::vector<Part>& to) const;
+  std::vector<const Part*> parts_of(const Piece& piece) const;  // Throws Invalid.
+  std::vector<const Part*> parts_of(const Guide& guide, std::uint32_t number) const;
   Block assemble(const Guide& guide) const;
 
   const Pool& pool_;
