@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 from game import FALSE_KM, IPV4, IPV6, Array, Game, World, km, toward, unit
-from ways_in import KM_PER_MS, Epochs
+from ways_in import KM_PER_MS, Epochs, sites_of
 
 
 @dataclass
@@ -156,5 +156,70 @@ def stepping_back(
         r.pad[liar] = np.minimum(first_pad + (last_pad - first_pad) * max(epoch - 4, 0) / 10, last_pad) * line
         game.play(event)
     r.at[liar] = np.repeat(seconds, 3)
+    for _ in range(int(epochs)):
+        yield liar, game.play(event)
+
+
+def outposts(
+    game: Game,
+    near_km: float = 0,
+    far_km: float = 15,
+    most: float = 1e9,
+    friends: float = 4,
+    friends_km: float = 0,
+    liars: float = 3,
+    hosts: float = 5,
+    km_per_ms: float = 62,
+    line: float = 0,
+    report_ms: float = 0,
+    silent_km: float = 0,
+    movers: float = 0,
+    friends_leave: float = 0,
+    founders: float = 0,
+    epochs: float = 16,
+) -> Epochs:
+    """Liars on several far `hosts` pose as direct data centres, `near_km` to `far_km` from a town of `most` honest.
+
+    Friends run in the town, and each claims a spot `friends_km` from the liars'. The liars may be `silent_km` around,
+    or add a `line`. `movers` have a machine in the town at first, and give it up with their friends' after 10 epochs.
+    With `founders` all come before the first epoch, so use `--calm 0`.
+    """
+    world, atlas = game.world, game.world.atlas
+    sites = sites_of(world, (near_km, far_km), (1, most), int(friends + liars))
+    claims = atlas.places.point[[site.claim for site in sites]]
+    site_of = np.full(len(world.relays), -1)
+
+    def add(count: float) -> Array:
+        nonlocal site_of
+        each = np.repeat(np.arange(len(sites)), int(count))
+        site_of = np.append(site_of, each)
+        return world.add([sites[n].base for n in each], [sites[n].claim for n in each])
+
+    friend, liar = add(friends), add(liars)
+    for _ in range(4 if friends_km else 0):
+        spots = toward(claims[site_of[friend]], world.rng.normal(size=(len(friend), 3)), friends_km)
+        is_land = game.countries_at(spots) > 0
+        game.claim(friend[is_land], spots[is_land])
+    r, is_liar = world.relays, world.mask(liar)
+    far = np.zeros(len(sites), int)
+    for n, claim in enumerate(claims):
+        around = hosts_around(world, claim, hosts)
+        world.add_hosts(np.flatnonzero(site_of == n), around)
+        far[n] = around[0]
+
+    def event(a: Array, b: Array, ms: Array) -> Array:
+        points = unit(r.lat, r.lon)
+        apart, is_mixed = km(points[a], points[b]), r.colludes[a] != r.colludes[b]
+        posed = as_if_direct(world, a, b, km_per_ms) + (is_liar[a] | is_liar[b]) * report_ms * ~is_mixed
+        floor = apart / km_per_ms + line + r.line[a] + r.line[b]
+        posed = np.where((is_liar[a] | is_liar[b]) & is_mixed, np.maximum(posed, floor), posed)
+        posed[(is_liar[a] | is_liar[b]) & is_mixed & (apart < silent_km)] = np.inf
+        return np.where(r.colludes[a] | r.colludes[b], posed, ms)
+
+    r.enrolled[liar] = movers or founders
+    for _ in range(0 if founders and not movers else 10):
+        game.play(event)
+    moved = np.concatenate([liar, friend]) if movers or friends_leave else liar
+    r.at[moved], r.enrolled[liar] = far[site_of[moved]], True
     for _ in range(int(epochs)):
         yield liar, game.play(event)

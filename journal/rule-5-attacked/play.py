@@ -18,7 +18,6 @@ from game import FALSE_KM, Atlas, Game, World
 from ways_in import Epochs
 
 ROOT = Path(__file__).resolve().parents[2]
-CALM_EPOCHS = 4
 # Two escorts and two liars who add no delay, as if an empty place had its uplink in the host's town.
 BACKHAUL: dict[str, float] = {
     "near_km": 280,
@@ -40,9 +39,11 @@ ATTACKS: dict[str, tuple[Callable[..., Epochs], dict[str, float]]] = {
     "ring": (refusals.ring, {}),
     "slander": (refusals.slander, {}),
     "splitters": (refusals.splitters, {}),
+    "blackout": (refusals.blackout, {}),
     "antipodes": (refusals.antipodes, {}),
     "scatter": (refusals.scatter, {}),
     "ladder": (from_afar.ladder, {}),
+    "outposts": (from_afar.outposts, {}),
     "stepping-back": (from_afar.stepping_back, {}),
     "escorts": (ways_in.friends_and_liars, {"fewest": 6}),
     "small-town": (ways_in.friends_and_liars, {"most": 5, "friends": 5}),
@@ -67,6 +68,7 @@ def main() -> None:
     parser.add_argument("--versions", type=int, nargs="+", default=[4, 5])
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--honest", type=int, default=3000)
+    parser.add_argument("--calm", type=int, default=4, help="epochs before the attack")
     options = parser.parse_args()
     atlas = Atlas(options.data)
     running = {
@@ -77,7 +79,7 @@ def main() -> None:
         for version in options.versions
     }
     for games in running.values():
-        for game in games * CALM_EPOCHS:
+        for game in games * options.calm:
             game.play()
     for text in options.attacks:
         name, _, changes = text.partition(":")

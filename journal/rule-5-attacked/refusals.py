@@ -158,7 +158,8 @@ def scatter(
     bases = world.rng.choice(anchors, 6000, p=np.sqrt(sizes) / np.sqrt(sizes).sum())
     away = world.rng.uniform(55, spread_km, len(bases))
     points = toward(atlas.places.point[bases], world.rng.normal(size=(len(bases), 3)), away)
-    taken, chosen = list(unit(world.relays.lat, world.relays.lon)[np.unique(world.relays.at, return_index=True)[1]]), []
+    taken = list(unit(world.relays.lat, world.relays.lon)[np.unique(world.relays.at, return_index=True)[1]])
+    chosen: list[int] = []
     for n, point in enumerate(points):
         if len(chosen) < room_in(world) and km(point, np.array(taken)).min() > 51 and game.countries_at(point[None])[0]:
             taken.append(point)
@@ -177,6 +178,40 @@ def scatter(
             & (r.colludes[a] | (answers > 0))
         )
         return np.where(is_hit, np.inf if silent else ms + late_ms, ms)
+
+    for _ in range(10):
+        yield honest, game.play(event)
+
+
+def blackout(game: Game, west: float = -180, east: float = 180, spare: float = 0, least: float = 1) -> Epochs:
+    """A few true witnesses split every town between two longitudes at once, so that none is left to clear the others.
+
+    In the larger half of the towns of ten they are 45 ms slow with their neighbours, and in the other half they go
+    offline. So neither is seen in the median town. Smaller towns do not count there, and get two slow keys each.
+    """
+    world, atlas, honest = game.world, game.world.atlas, np.arange(len(game.world.relays))
+    towns = world.towns()
+    large = sum(size >= 8 for _, size in towns)
+    at: list[int] = []
+    hides: list[bool] = []
+    for rank, (anchor, size) in enumerate(t for t in towns if west < atlas.places.lon[t[0]] < east and t[1] >= least):
+        is_hidden = rank >= large // 2 - 1 and size >= 8
+        keys = int(spare + (4 + np.sqrt(size + 9) if is_hidden else (5 + np.sqrt(size + 3) // 6) // 2))
+        if len(at) + keys <= room_in(world):
+            at, hides = at + [anchor] * keys, hides + [is_hidden] * keys
+    added = world.add(at)
+    r = world.relays
+    for _ in range(SETTLING_EPOCHS):
+        game.play()
+    r.online[added[hides]] = False
+
+    def event(a: Array, b: Array, ms: Array) -> Array:
+        apart = atlas.km[r.at[a], r.at[b]]
+        return (
+            ms
+            + 45 * (r.colludes[a] | r.colludes[b]) * (apart < 100)
+            + 45 * r.colludes[a] * (apart >= 100) * (apart < 1500)
+        )
 
     for _ in range(10):
         yield honest, game.play(event)
