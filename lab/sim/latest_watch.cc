@@ -1,11 +1,22 @@
 #include "lab/sim/latest_watch.h"
 
+#include "log/gaps.h"
+
 namespace driftway::sim {
 namespace {
 
 constexpr Time kBetweenSamples{250};
 constexpr Seconds kOldestWord{90};  // A minute, and what a link may hold it up for.
 constexpr Seconds kWordInTransit{5};
+
+void check_table(const Machine& machine) {
+  const auto stored = machine.disk.load<client::RefreshFile>(Table::kTable);
+  if (!stored || Gaps::of(machine.disk).that_skips(stored->seal.statement.epoch) != nullptr) return;
+  const NodeView view = machine.view();
+  const Epoch served = stored->seal.statement.epoch;
+  demand(view.newest_table() >= served || (view.restart.last && view.restart.last->base < served),
+         "Latest: node {} has gone back from the table of epoch {}", machine.host, served.value);
+}
 
 }  // namespace
 
@@ -20,6 +31,7 @@ void LatestWatch::look() {
     Sightings& seen = seen_[machine.host];
     const Epoch before = std::exchange(seen.open, machine.head().epoch);
     if (machine.is_running()) {
+      if (machine.is_honest() && seen.absent_at + kBetweenSamples >= timeline_.now()) check_table(machine);
       seen.open_at[before] = seen.open_at[seen.open] = timeline_.now();
     } else {
       seen.absent_at = timeline_.now();

@@ -66,6 +66,12 @@ void ReferenceLog::on_write(const Machine& honest, const Key& key, const Bytes& 
   const Host node = honest.host;
   const std::uint32_t epoch = key.epoch.value;
   if (key.table == Table::kRestart && epoch != 0) return on_restart(honest, decode<RestartProof>(value).restart.record);
+  if (key.table == Table::kTable) {
+    const Statement served = decode<client::RefreshFile>(value).seal.statement;
+    EpochRecord& record = records_.at(served.epoch);
+    return demand(agrees(record.served, served) && record.statement.value_or(served) == served,
+                  "Identical: node {} serves a second table for epoch {}", node, served.epoch.value);
+  }
   if (key.table == Table::kState && !has(key.epoch)) {
     if (!restarts_.contains(key.epoch)) records_.at(key.epoch - 1).sealed_at = timeline_.now();
     begin_record(honest.installation.network, decode<State>(value));
@@ -86,8 +92,8 @@ void ReferenceLog::on_write(const Machine& honest, const Key& key, const Bytes& 
     if (!record.block) record.block = std::move(block);
   } else if (key.table == Table::kSeal) {
     auto seal = decode<Seal>(value);
-    demand(agrees(record.statement, seal.statement), "Identical: node {} sealed a second statement for epoch {}", node,
-           epoch);
+    demand(agrees(record.statement, seal.statement) && record.served.value_or(seal.statement) == seal.statement,
+           "Identical: node {} sealed a second statement for epoch {}", node, epoch);
     record.certificate = std::move(seal.certificate);
   } else if (key.table == Table::kVerdict) {
     demand(

@@ -11,7 +11,8 @@ struct EpochRecord {
   std::optional<Digest> decided;
   std::optional<Block> block;
   std::optional<Statement> statement;
-  Certificate certificate;  // Of that.
+  std::optional<Statement> served;  // By nodes that may not have judged.
+  Certificate certificate;          // Of that.
   std::optional<Digest> verdict;
   Time opened_at{};
   Time sealed_at{};

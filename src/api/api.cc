@@ -114,7 +114,8 @@ HttpResponse Api::dispatch(const HttpRequest& request, bool& is_public) {
         request.pending.has_value() ? std::any_cast<AwaitedJob>(std::exchange(request.pending, {})) : AwaitedJob{};
     const std::shared_ptr<const NodeView> view = waited.view ? waited.view : sources_.view();
     try {
-      return route.handle({request, sources_, caches_, audience_, *view, std::move(*parameters), waited.job.get()});
+      return route.handle({request, sources_, caches_, audience_, *view, std::move(*parameters),
+                           waited.view ? waited.job.get() : nullptr, route.rests_on_seal});
     } catch (const NotReady& later) {
       request.pending = AwaitedJob{later.job, later.keeps_view ? view : nullptr};
       throw;

@@ -40,6 +40,7 @@ struct ApiSources {
   std::function<std::optional<Admission>(RestartRecord)> endorse;  // As `submit`.
   WorkRation::CpuTime cpu_time = thread_cpu_time;
   std::shared_ptr<Worker> worker = std::make_shared<Worker>();
+  std::shared_ptr<Worker> waiting_room = std::make_shared<Worker>();  // For requests that wait for the node's judging.
 };
 
 // What the routes keep between requests.

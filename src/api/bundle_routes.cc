@@ -33,7 +33,7 @@ HttpResponse refresh_file(const Call& call) {
     throw HttpError(HttpStatus::kNotFound, "step", "the steps are {}",
                     fmt::join(client::kSteps | std::views::transform(&client::Step::name), ", "));
   }
-  if (call.epoch() != call.view.last_complete) {
+  if (call.epoch() != call.view.newest_table()) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "only the last complete epoch has refresh files");
   }
   const auto render = [&](Epoch epoch) {
@@ -51,27 +51,33 @@ HttpResponse refresh_file(const Call& call) {
 
 HttpResponse sealed_statement(const Call& call) {
   return call.sealed_resource("statement", [&](Epoch epoch) {
-    return refused_tersely(binary_response(encode(decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement)));
+    return refused_tersely(binary_response(encode(call.statement(epoch, "seal"))));
+  });
+}
+
+HttpResponse bundle(const Call& call, std::string_view name) {
+  return call.sealed_resource(name, [&](Epoch epoch) {
+    const Archive& archive = call.sources.archive;
+    const std::optional<Epoch> base = name == "update" ? complete_before(archive, epoch) : std::nullopt;
+    const client::SealedTable* table = call.table_at_hand(epoch);
+    const std::optional<client::Bundle> made =
+        table == nullptr ? client::Bundle::load(archive, epoch, base)
+                         : client::Bundle::pack(table->seal, decode<Verdict>(table->update->table),
+                                                base ? client::load_table(archive, *base) : std::nullopt);
+    if (!made) call.missing(epoch, "verdict");
+    return binary_response(encode(*made));
   });
 }
 
 }  // namespace
 
 void add_bundle_routes(Routes& routes) {
-  routes.push_back({"GET", "/v1/epochs/{epoch}/refresh/{step}", Audience::kPublic, refresh_file});
-  routes.push_back({"GET", "/v1/epochs/{epoch}/statement", Audience::kPublic, sealed_statement});
-  for (const std::string name : {"update", "bundle"}) {
-    const auto handle = [name](const Call& call) {
-      return call.sealed_resource(name, [&](Epoch epoch) {
-        const Archive& archive = call.sources.archive;
-        const std::optional<client::Bundle> bundle =
-            client::Bundle::load(archive, epoch, name == "update" ? complete_before(archive, epoch) : std::nullopt);
-        if (!bundle) call.missing(epoch, "verdict");
-        return binary_response(encode(*bundle));
-      });
-    };
-    routes.push_back({"GET", "/v1/epochs/{epoch}/" + name, Audience::kPublic, handle});
-  }
+  const auto add = [&](const std::string& name, std::function<HttpResponse(const Call&)> handle) {
+    routes.push_back({"GET", "/v1/epochs/{epoch}/" + name, Audience::kPublic, std::move(handle), {}, true});
+  };
+  add("refresh/{step}", refresh_file);
+  add("statement", sealed_statement);
+  for (const char* name : {"update", "bundle"}) add(name, [name](const Call& call) { return bundle(call, name); });
 }
 
 }  // namespace driftway

@@ -74,7 +74,7 @@ HttpResponse stored_table(const Call& call, const ServedTable& served) {
 void add_log_routes(Routes& routes) {
   routes.push_back({"GET", "/v1/genesis", Audience::kPublic, genesis});
   routes.push_back({"GET", "/v1/handovers", Audience::kPublic, handovers, {"from"}});
-  routes.push_back({"GET", "/v1/epochs/{epoch}/handover", Audience::kPublic, last_handover});
+  routes.push_back({"GET", "/v1/epochs/{epoch}/handover", Audience::kPublic, last_handover, {}, true});
   for (const ServedTable& served : kServedTables) {
     const auto handle = [served](const Call& call) { return stored_table(call, served); };
     routes.push_back({"GET", fmt::format("/v1/epochs/{{epoch}}/{}", served.name), Audience::kPublic, handle});

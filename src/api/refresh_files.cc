@@ -5,7 +5,7 @@
 
 namespace driftway {
 
-void RefreshFiles::advance(const Archive& archive, Epoch last_complete) {
+void RefreshFiles::advance(const Archive& archive, Epoch newest, const client::SealedTable* at_hand) {
   if (!ledger_) {
     try {
       ledger_ = client::TableLedger::open(bytes_of(read_file(ledger_file_)), archive);
@@ -13,19 +13,25 @@ void RefreshFiles::advance(const Archive& archive, Epoch last_complete) {
       ledger_.emplace();  // The tables that the node keeps give most of it back.
     }
   }
-  if (ledger_->is_at(last_complete)) return;
-  ledger_->advance(archive, last_complete);
+  if (ledger_->is_at(newest)) return;
+  ledger_->advance(archive, newest, at_hand);
   has_changed_ = true;
 }
 
-std::optional<client::RefreshFile> RefreshFiles::make(const ApiSources& sources, Epoch last_complete,
+std::optional<client::RefreshFile> RefreshFiles::make(const ApiSources& sources, Epoch newest,
                                                       const client::Step& step) {
+  const Genesis& genesis = sources.network->genesis;
   const std::unique_lock lock(mutex_, std::try_to_lock);
+  const std::shared_ptr<const NodeView> view = sources.view();
   // If the caller's view is out of date, the ledger may be past it, and would have to begin again.
-  if (!lock || sources.view()->last_complete != last_complete) return std::nullopt;
-  advance(sources.archive, last_complete);
-  if (!ledger_ || !ledger_->is_at(last_complete)) return std::nullopt;
-  return ledger_->file_for(step, sources.network->genesis, sources.archive);
+  if (view->newest_table() != newest) return std::nullopt;
+  if (auto ready = view->table ? client::ready_file(step, genesis, sources.archive, *view->table) : std::nullopt) {
+    return ready;
+  }
+  if (!lock) return std::nullopt;
+  advance(sources.archive, newest, view->table.get());
+  if (!ledger_ || !ledger_->is_at(newest)) return std::nullopt;
+  return ledger_->file_for(step, genesis, sources.archive, view->table.get());
 }
 
 std::shared_ptr<const Worker::Job> RefreshFiles::order_catching_up(const ApiSources& sources,
@@ -45,15 +51,16 @@ bool RefreshFiles::catch_up(const ApiSources& sources) {
 
 bool RefreshFiles::lengthen(const ApiSources& sources) {
   const std::scoped_lock lock(mutex_);
-  const std::optional<Epoch> last_complete = sources.view()->last_complete;
-  if (!ledger_ || !last_complete) return false;
+  const std::shared_ptr<const NodeView> view = sources.view();
+  const std::optional<Epoch> newest = view->newest_table();
+  if (!ledger_ || !newest) return false;
   if (!longer_) {
     if (lengthened_from_ == ledger_->first() || !ledger_->could_begin_earlier(sources.archive)) return false;
     lengthened_from_ = ledger_->first();
     longer_.emplace();
   }
-  longer_->advance(sources.archive, *last_complete);
-  if (!longer_->is_at(*last_complete)) return true;
+  longer_->advance(sources.archive, *newest, view->table.get());
+  if (!longer_->is_at(*newest)) return true;
   if (longer_->first() < ledger_->first()) {
     ledger_.swap(longer_);
     has_changed_ = true;
@@ -65,10 +72,11 @@ bool RefreshFiles::lengthen(const ApiSources& sources) {
 
 bool RefreshFiles::catch_up(const Archive& archive, const std::function<std::shared_ptr<const NodeView>()>& view) {
   const std::scoped_lock lock(mutex_);
-  const std::optional<Epoch> last_complete = view()->last_complete;
-  if (!last_complete) return false;
-  advance(archive, *last_complete);
-  return ledger_ && !ledger_->is_at(*last_complete);
+  const std::shared_ptr<const NodeView> seen = view();
+  const std::optional<Epoch> newest = seen->newest_table();
+  if (!newest) return false;
+  advance(archive, *newest, seen->table.get());
+  return ledger_ && !ledger_->is_at(*newest);
 }
 
 bool RefreshFiles::save() {

@@ -19,7 +19,7 @@ class RefreshFiles {
   explicit RefreshFiles(std::filesystem::path ledger_file) : ledger_file_(std::move(ledger_file)) {}
 
   // Empty if the ledger must first catch up. Throws TableNotKept if the archive lacks the epoch's table.
-  std::optional<client::RefreshFile> make(const ApiSources& sources, Epoch last_complete, const client::Step& step);
+  std::optional<client::RefreshFile> make(const ApiSources& sources, Epoch newest, const client::Step& step);
   std::shared_ptr<const Worker::Job> order_catching_up(const ApiSources& sources, std::function<void()> wake);
 
   // Reads one table, and returns whether more are left. Without it, the ledger would lapse while no client asks.
@@ -31,7 +31,7 @@ class RefreshFiles {
 
  private:
   bool lengthen(const ApiSources& sources);
-  void advance(const Archive& archive, Epoch last_complete);
+  void advance(const Archive& archive, Epoch newest, const client::SealedTable* at_hand);
   bool catch_up(const Archive& archive, const std::function<std::shared_ptr<const NodeView>()>& view);
 
   const std::filesystem::path ledger_file_;

@@ -11,6 +11,21 @@ namespace {
 
 constexpr Seconds kLongestBriefLife{30};
 constexpr int kBriefLivesAnEpoch = 120;
+constexpr Seconds kLongestWaitForJudging{10};
+constexpr Milliseconds kBetweenLooks{5};
+constexpr int kLooksInAJob = 50;
+
+[[noreturn]] void wait_for_judging(const ApiSources& sources, std::function<void()> wake) {
+  const auto plan = [&] {
+    return [view = sources.view] {
+      for (int look = 0; look < kLooksInAJob && view()->newest_table() != view()->last_complete; ++look) {
+        std::this_thread::sleep_for(kBetweenLooks);
+      }
+      return nullptr;
+    };
+  };
+  throw NotReady(sources.waiting_room->order("judging", plan, std::move(wake)), false);
+}
 
 }  // namespace
 
@@ -27,17 +42,32 @@ std::uint32_t Call::number(const char* name) const {
                   UINT32_MAX);
 }
 
+// A client that has seen an epoch's table may ask for the rest of that epoch, and must not be given the one before.
 Epoch Call::epoch() const {
   const std::string_view name = text("epoch");
+  const bool is_ahead = !rests_on_seal && view.newest_table() != view.last_complete;
+  const bool waits = is_ahead && sources.clock.now().steady < view.table_taken_at + kLongestWaitForJudging;
   if (name != "latest" && name != "held") {
     const Epoch numbered{number("epoch")};
     if (is_of_earlier_log(numbered)) missing(numbered, "log");  // The store has an earlier network's there.
+    if (waits && numbered == view.newest_table()) wait_for_judging(sources, request.wake);
     return numbered;
   }
-  if (name == "latest" && !view.caught_up)
+  if (name == "latest" && (!view.caught_up || (is_ahead && !waits)))
     throw HttpError(HttpStatus::kUnavailable, "epoch", "{}", client::kNotCaughtUp);
-  if (!view.last_complete) throw HttpError(HttpStatus::kNotFound, "epoch", "no epoch is complete yet");
-  return *view.last_complete;
+  if (waits) wait_for_judging(sources, request.wake);
+  const std::optional<Epoch> last = rests_on_seal ? view.newest_table() : view.last_complete;
+  if (!last) throw HttpError(HttpStatus::kNotFound, "epoch", "no epoch is complete yet");
+  return *last;
+}
+
+const client::SealedTable* Call::table_at_hand(Epoch epoch) const {
+  return view.table && view.table->epoch() == epoch ? view.table.get() : nullptr;
+}
+
+Statement Call::statement(Epoch epoch, std::string_view what) const {
+  const client::SealedTable* table = table_at_hand(epoch);
+  return table != nullptr ? table->seal.statement : decode<Seal>(stored(Table::kSeal, epoch, what)).statement;
 }
 
 void throw_missing(const NodeView& view, Epoch epoch, std::string_view what) {
@@ -67,7 +97,7 @@ Bytes Call::stored(Table table, Epoch epoch, std::string_view what) const {
 }
 
 HttpResponse Call::cached(const std::string& name, bool is_current, const RenderCache::Render& render) const {
-  if (is_current) return caches.responses.current(view.last_complete, name, render);
+  if (is_current) return caches.responses.current(view.newest_table(), name, render);
   if (audience == Audience::kLocal) return caches.responses.old(name, render);
   std::optional<WorkRation::Meter> meter;  // It runs on while the cache hashes and files the answer.
   return caches.responses.old_for(request.client, name, [&] {
@@ -96,14 +126,14 @@ HttpResponse Call::sealed_resource(std::string_view name, const std::function<Ht
   const Epoch asked = epoch();
   const std::string path = fmt::format("/v1/epochs/{}/{}", asked.value, name);
   const auto render_with_headers = [&] {
-    const Statement statement = decode<Seal>(stored(Table::kSeal, asked, name)).statement;
+    const WallTime closed_at = statement(asked, name).closed_at;
     HttpResponse rendered = render(asked);
     rendered.headers.set("Content-Location", path);
     rendered.headers.set("Driftway-Epoch", std::to_string(asked.value));
-    rendered.headers.set("Driftway-Closed-At-Ms", std::to_string(statement.closed_at.time_since_epoch().count()));
+    rendered.headers.set("Driftway-Closed-At-Ms", std::to_string(closed_at.time_since_epoch().count()));
     return brief(std::move(rendered));
   };
-  const bool is_newest = asked == view.last_complete;
+  const bool is_newest = asked == view.newest_table();
   HttpResponse response =
       cached(fmt::format("{}#{}", path, revision), is_newest && !name.contains('?'), std::cref(render_with_headers));
   // It may have been cached before the restart.

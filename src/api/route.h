@@ -29,12 +29,16 @@ struct Call {
   const NodeView& view;
   std::map<std::string_view, std::string_view> parameters;  // From the path and the query.
   const Worker::Job* awaited = nullptr;                     // If the request has waited for one.
+  bool rests_on_seal = false;                               // As its route.
 
   const Genesis& genesis() const { return sources.network->genesis; }
   std::string_view text(const char* name) const;
   std::uint32_t number(const char* name) const;
 
-  Epoch epoch() const;  // The parameter `epoch`: a number, or the last complete epoch.
+  // The parameter `epoch`: a number, or the last complete epoch. Throws NotReady while the node is judging that one.
+  Epoch epoch() const;
+  const client::SealedTable* table_at_hand(Epoch epoch) const;  // The view's, if it is of that epoch.
+  Statement statement(Epoch epoch, std::string_view what) const;
 
   Gaps gaps() const { return Gaps::of(sources.archive); }
   std::optional<Epoch> skipped_by(Epoch epoch) const;  // The first epoch of the restart that left it out, if one did.
@@ -72,6 +76,7 @@ struct Route {
   Audience audience;
   std::function<HttpResponse(const Call&)> handle;
   std::vector<std::string_view> query;  // The parameters that `handle` applies. Any other is refused.
+  bool rests_on_seal = false;  // It needs only the seal and the table, and so answers before the node has judged.
 };
 using Routes = std::vector<Route>;
 

@@ -20,14 +20,17 @@ std::optional<AggregateSeal> aggregate_of(const Genesis& genesis, const Archive&
   return seal && committee ? std::optional(AggregateSeal::of(*seal, *committee)) : std::nullopt;
 }
 
-// The last page of those that lead from the committee of `from` to that of `to`, as far back as the archive has them.
-std::vector<AggregateHandover> handovers_between(const Genesis& genesis, const Archive& archive, Epoch from, Epoch to) {
+// The last page of those that lead to the committee of `to`, as far back as the step goes and the archive has them.
+std::vector<AggregateHandover> handovers_for(const Step& step, const Genesis& genesis, const Archive& archive,
+                                             Epoch to) {
+  const Epoch from = epochs_before(to, step.epochs);
   std::vector<AggregateHandover> handovers;
   for (Epoch term = genesis.term_start(to); term > from && handovers.size() < kHandoversAPage;
        term = term - genesis.term_epochs) {
     auto seal = aggregate_of(genesis, archive, term - 1);
     auto successor = archive.load<CommitteeKeys>(Table::kCommittee, term);
     if (!seal || !successor) break;
+    if (!step.is_whole && term - 1 == from) seal = {.statement = seal->statement};
     handovers.push_back({std::move(*seal), std::move(*successor)});
   }
   std::ranges::reverse(handovers);
@@ -35,6 +38,14 @@ std::vector<AggregateHandover> handovers_between(const Genesis& genesis, const A
 }
 
 }  // namespace
+
+std::optional<RefreshFile> ready_file(const Step& step, const Genesis& genesis, const Archive& archive,
+                                      const SealedTable& table) {
+  if (step.epochs != 1 || table.update->base != epochs_before(table.epoch(), 1)) return {};
+  RefreshFile file = table.file();
+  file.handovers = handovers_for(step, genesis, archive, table.epoch());
+  return file;
+}
 
 TableLedger TableLedger::open(ByteView saved, const Archive& archive) {
   if (saved.size() < sizeof(Digest)) return {};
@@ -64,20 +75,23 @@ bool TableLedger::could_begin_earlier(const Archive& archive) const try {
   return false;  // As in `advance`.
 }
 
-void TableLedger::advance(const Archive& archive, Epoch latest) {
+void TableLedger::advance(const Archive& archive, Epoch latest, const SealedTable* at_hand) {
   const Epoch earliest = epochs_before(latest, kMostEpochsReadBack);
   bool follows = !table_.empty() && record_.last < latest && record_.last + 1 >= earliest;
   Epoch first = follows ? record_.first : earliest;
   for (Epoch epoch = follows ? record_.last + 1 : earliest; epoch <= latest; epoch = epoch + 1) {
-    const std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, epoch);
-    if (seal && !seal->statement.complete) continue;
+    const bool is_at_hand = at_hand != nullptr && at_hand->epoch() == epoch;
+    const std::optional<Statement> sealed =
+        is_at_hand ? at_hand->seal.statement
+                   : archive.load<Seal>(Table::kSeal, epoch).transform([](const Seal& seal) { return seal.statement; });
+    if (sealed && !sealed->complete) continue;
     std::optional<Verdict> table;
     try {
-      if (seal) table = load_table(archive, epoch);
+      if (sealed) table = is_at_hand ? decode<Verdict>(at_hand->update->table) : load_table(archive, epoch);
     } catch (const Error&) {
       if (epoch == latest) throw;  // An older one that is damaged is as good as missing.
     }
-    if (!seal || !table) {
+    if (!sealed || !table) {
       follows = false;
       first = epoch + 1;
       continue;
@@ -90,9 +104,9 @@ void TableLedger::advance(const Archive& archive, Epoch latest) {
       record_ = {.first = first, .ages = std::vector(table->relays.size(), unchanged)};
     }
     record_.last = epoch;
-    record_.table = seal->statement.table;
+    record_.table = sealed->table;
     forget_old_ids(table->relays.size());
-    table_ = encode(*table);
+    table_ = is_at_hand ? at_hand->update->table : encode(*table);
     table_.shrink_to_fit();
     return;
   }
@@ -100,26 +114,20 @@ void TableLedger::advance(const Archive& archive, Epoch latest) {
 }
 
 void TableLedger::compare_with_last(const Verdict& table) {
-  auto last = decode<Verdict>(std::exchange(table_, {}));
+  const auto last = decode<Verdict>(std::exchange(table_, {}));
   const std::uint32_t epochs = table.epoch.value - last.epoch.value;
   std::vector<Gone>& gone = record_.gone;
   const auto gone_before = std::ssize(gone);
-  std::vector<RowAges> ages(table.relays.size());
-  std::size_t old_row = 0;
-  const auto leave = [&] { gone.push_back({std::move(last.relays[old_row++].id), last.epoch}); };
-  for (std::size_t row = 0; row < ages.size(); ++row) {
-    const Audited& relay = table.relays[row];
-    while (old_row < last.relays.size() && last.relays[old_row].id < relay.id) leave();
-    ages[row].fill(static_cast<Age>(epochs));
-    if (old_row == last.relays.size() || last.relays[old_row].id != relay.id) continue;
-    const RowChanges changes = changes_between(last.findings[old_row], table.findings[row]) |
-                               (last.relays[old_row] == relay ? 0 : kOtherRelay);
-    for (std::size_t bit = 0; bit < ages[row].size(); ++bit) {
-      if ((changes >> bit & 1) == 0) ages[row][bit] = std::min(record_.ages[old_row][bit] + epochs, kOldestAge);
+  std::vector<RowAges> ages;
+  ages.reserve(table.relays.size());
+  const auto add = [&] { ages.emplace_back().fill(static_cast<Age>(epochs)); };
+  const auto keep = [&](std::size_t old_row, RowChanges changes) {
+    add();
+    for (std::size_t bit = 0; bit < ages.back().size(); ++bit) {
+      if ((changes >> bit & 1) == 0) ages.back()[bit] = std::min(record_.ages[old_row][bit] + epochs, kOldestAge);
     }
-    ++old_row;
-  }
-  while (old_row < last.relays.size()) leave();
+  };
+  compare_rows(last, table, keep, add, [&](const std::string& id) { gone.push_back({id, last.epoch}); });
   record_.ages = std::move(ages);
   std::ranges::inplace_merge(gone, gone.begin() + gone_before, {}, &Gone::id);
   std::erase_if(gone,
@@ -135,11 +143,12 @@ void TableLedger::forget_old_ids(std::size_t most) {
   }
 }
 
-RefreshFile TableLedger::file_for(const Step& step, const Genesis& genesis, const Archive& archive) const {
+RefreshFile TableLedger::file_for(const Step& step, const Genesis& genesis, const Archive& archive,
+                                  const SealedTable* at_hand) const {
   const Epoch from = epochs_before(record_.last, step.epochs);
-  std::optional<AggregateSeal> seal = aggregate_of(genesis, archive, record_.last);
+  std::optional<AggregateSeal> seal = at_hand != nullptr ? at_hand->seal : aggregate_of(genesis, archive, record_.last);
   if (!seal) throw Error("this node does not keep the committee of epoch {}", record_.last.value);
-  RefreshFile file{.seal = std::move(*seal), .handovers = handovers_between(genesis, archive, from, record_.last)};
+  RefreshFile file{.seal = std::move(*seal), .handovers = handovers_for(step, genesis, archive, record_.last)};
 
   std::vector<RowChanges> changes(record_.ages.size(), step.is_whole ? kOtherRelay : 0);
   std::vector<std::string_view> gone;
@@ -150,9 +159,6 @@ RefreshFile TableLedger::file_for(const Step& step, const Genesis& genesis, cons
     }
     for (const Gone& each : record_.gone) {
       if (each.last_seen >= from) gone.emplace_back(each.id);
-    }
-    for (AggregateHandover& handover : file.handovers) {
-      if (handover.seal.statement.epoch == from) handover.seal = {.statement = handover.seal.statement};
     }
   }
   file.packed = packed(span_delta(decode<Verdict>(table_), std::move(changes), gone));

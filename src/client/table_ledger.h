@@ -4,7 +4,7 @@
 // that a node keeps.
 #pragma once
 
-#include "client/refresh_file.h"
+#include "client/table_update.h"
 #include "log/archive.h"
 
 namespace driftway::client {
@@ -12,6 +12,10 @@ namespace driftway::client {
 struct TableNotKept : Error {
   using Error::Error;
 };
+
+// The hourly file needs no ledger, if the table came with its difference from the last epoch's.
+std::optional<RefreshFile> ready_file(const Step& step, const Genesis& genesis, const Archive& archive,
+                                      const SealedTable& table);
 
 class TableLedger {
  public:
@@ -27,10 +31,12 @@ class TableLedger {
   bool could_begin_earlier(const Archive& archive) const;
 
   // Reads one more table on the way to that of `latest`. Throws TableNotKept if the archive lacks that one.
-  void advance(const Archive& archive, Epoch latest);
+  // Here and below, `at_hand` stands in for the archive's seal and table of the latest epoch.
+  void advance(const Archive& archive, Epoch latest, const SealedTable* at_hand = nullptr);
 
   // For the epoch that it is at. Its `oldest_base` is later than the step's if the ledger began later.
-  RefreshFile file_for(const Step& step, const Genesis& genesis, const Archive& archive) const;
+  RefreshFile file_for(const Step& step, const Genesis& genesis, const Archive& archive,
+                       const SealedTable* at_hand = nullptr) const;
 
  private:
   // How many epochs ago a table last differed. It stops at its greatest value, which is beyond every step.

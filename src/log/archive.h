@@ -24,7 +24,8 @@ enum class Table : std::uint8_t {
   kQueue,         // Under epoch 0: since when each roster change has waited.
   kTickets,       // Under epoch 0: each HeldTicket, once a node has run on the store.
   kRestart,       // RestartProof, under its first epoch. Epoch 0 has the Gaps, and in slot 1 the node's Promises.
-  kLast = kRestart
+  kTable,         // Under epoch 0: the client::RefreshFile of the newest table, which may be ahead of the head.
+  kLast = kTable
 };
 
 struct Key {

@@ -35,6 +35,7 @@ struct Context {
   bool has_tickets() const { return rules != nullptr && rules->has_tickets; }
   bool takes_attendance() const { return state.takes_attendance(); }
   bool has_cofactored_reports() const { return takes_attendance(); }  // See batch.h.
+  bool floods_tables() const { return takes_attendance(); }
   bool is_retired() const { return state.rules < kOldestRules; }
   bool has_short_tags() const { return rules != nullptr && rules->has_short_tags; }
   bool has_old_form() const { return !has_tickets(); }  // Of its block, as under versions 1 and 2 of the rules.

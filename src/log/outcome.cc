@@ -52,9 +52,9 @@ Ruling rule_on(const Context& context, const Block& block, Assessment judgement)
   Bytes verdict_bytes = encode(verdict);
   Roster roster = state.roster;
   remember_findings(roster, verdict, state.rules);
-  const Digest table_hash = verdict_hash(encode(table_of(std::move(verdict), state.roster, state.rules)));
+  auto table = std::make_shared<const Bytes>(encode(table_of(std::move(verdict), state.roster, state.rules)));
   State next = state_after(context, block, judgement, unlisted, std::move(roster));
-  return {judgement.complete, std::move(verdict_bytes), std::move(next), table_hash};
+  return {judgement.complete, std::move(verdict_bytes), std::move(next), verdict_hash(*table), table};
 }
 
 Outcome conclude(const Context& context, const Header& header, Ruling ruling, const Digest& beacon) {

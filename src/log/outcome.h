@@ -15,6 +15,7 @@ struct Ruling {
   Bytes verdict;
   State next;  // Lacks its beacon and its participation.
   Digest table;
+  std::shared_ptr<const Bytes> table_bytes;
 };
 
 Ruling rule_on(const Context& context, const Block& block);

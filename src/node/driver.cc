@@ -21,7 +21,6 @@ constexpr Seconds kShortestStall{1};  // About as long as a seal takes to reach 
 constexpr Seconds kLongestSubmissionWait{5};
 constexpr Milliseconds kBetweenLooksForStop{50};
 constexpr std::size_t kMostWaitingSubmissions = 16;
-constexpr Key kHead{Table::kHead};
 constexpr Seconds kShortestSleep{5};
 
 // Unlike steady time, it counts while the machine is suspended.
@@ -178,10 +177,14 @@ std::optional<Admission> Driver::step(Event event) {
   return std::move(effects.admission);
 }
 
+bool Driver::view_leads_store() const {
+  return commits_.is_unsynced({Table::kHead}) || commits_.is_unsynced({Table::kTable});
+}
+
 void Driver::advance_commits() {
   if (const std::span<const Write> writes = commits_.begin_commit(); !writes.empty()) {
     commit_ = committer_.commit(writes);
-    if (commits_.is_unsynced(kHead)) committing_ = take_snapshot();
+    if (view_leads_store()) committing_ = take_snapshot();
   }
   while (std::optional<CommitQueue::Output> output = commits_.release()) {
     for (Send& send : output->sends) environment_.links->send(send.link, std::move(send.message));
@@ -267,7 +270,7 @@ void Driver::publish_view() {
   view_checked_at_ = present.taken_at;
   view_due_at_ = present.taken_at + kViewLife / 2;
   const std::lock_guard lock(view_mutex_);
-  if (!commits_.is_unsynced(kHead)) {
+  if (!view_leads_store()) {
     published_ = std::move(present);
   } else if (!present.view->caught_up) {
     published_.taken_at = present.taken_at - kViewLife;

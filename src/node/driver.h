@@ -1,8 +1,8 @@
 // Feeds events to the protocol on one thread, and carries out their effects.
 //
 // That thread reads the store, but does not wait for a sync: protocol/commit_queue.h says what does. HTTP clients read
-// only what is synced, and are shown a new head only once it is. If a commit fails, `run` throws, and what waited for
-// it is never sent.
+// only what is synced, and are shown a new head or table only once it is. If a commit fails, `run` throws, and what
+// waited for it is never sent.
 #pragma once
 
 #include <future>
@@ -56,6 +56,7 @@ class Driver final : private LinkHandler {
   std::optional<Admission> step(Event event);
   void end_stall();
   bool may_be_overtaken(const NodeView& view) const;
+  bool view_leads_store() const;
   void advance_commits();
   void end_commit();
   void log_probe_warning();

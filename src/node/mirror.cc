@@ -46,7 +46,9 @@ void keep_refresh_files(const std::stop_token& stop, const ApiSources& sources) 
   for (SteadyTime save_at; rest(stop, kBetweenLedgerLooks);) {
     try {
       while (!stop.stop_requested() && catch_up()) std::this_thread::yield();
-      if (sources.clock.now().steady < save_at) continue;
+      // A saved ledger is of use only with its last table, which the store has once the node has judged.
+      const std::shared_ptr<const NodeView> view = sources.view();
+      if (sources.clock.now().steady < save_at || view->newest_table() != view->last_complete) continue;
       if (sources.refresh_files->save()) save_at = sources.clock.now().steady + kBetweenLedgerSaves;
     } catch (const client::TableNotKept&) {
       continue;  // The node has skipped that epoch, and is fetching it.

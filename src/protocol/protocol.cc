@@ -2,6 +2,7 @@
 
 #include "protocol/common/open_context.h"
 #include "protocol/epoch/held_tickets.h"
+#include "protocol/epoch/table_flood.h"
 #include "protocol/sync/catch_up.h"
 #include "protocol/sync/checkpoint.h"
 #include "protocol/sync/sync_server.h"
@@ -43,7 +44,8 @@ class Node final : public Protocol {
         peers_(outbox_, local_.settings, context_),
         retention_(local_, outbox_, peers_),
         sync_server_(local_, outbox_, peers_, retention_.holdings()),
-        catch_up_(local_, outbox_, peers_, retention_) {
+        catch_up_(local_, outbox_, peers_, retention_),
+        tables_(local_, outbox_, peers_) {
     peers_.set_directory(local_.directory);
   }
 
@@ -90,6 +92,7 @@ class Node final : public Protocol {
   Retention retention_;
   SyncServer sync_server_;
   CatchUp catch_up_;
+  TableFlood tables_;
   std::optional<OpenEpoch> open_;
   std::optional<SteadyTime> closed_at_;  // Of the open epoch, by this node.
   SteadyTime asked_at_;                  // When it last began to ask its neighbours what they hold.
@@ -111,6 +114,7 @@ void Node::handle(const Received& received) {
     if (!peers_.on_message(link, message)) return;
     sync_server_.on_message(link, message, *open_);
     open_->on_message(link, message);
+    tables_.on_message(link, message);
     catch_up_.on_message(link, message);
     retention_.on_message(link, message);
   });
@@ -207,6 +211,7 @@ void Node::advance() {
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
   if (!catch_up_.is_downloading_state() && !catch_up_.is_leaving(*open_)) open_->advance();
+  tables_.advance(open_->sealer());
   if (std::optional<Restart> restart = open_->take_restart()) catch_up_.on_quorum(std::move(*restart));
   repair();
   Progress own = open_->progress();
@@ -253,6 +258,7 @@ NodeView Node::view() const {
                 .counters = outbox_.counters,
                 .context = context_};
   if (open_) open_->describe(view);
+  tables_.describe(view);
   if (const std::size_t epochs = retention_.to_hand_over().size(); epochs != 0) {
     for (auto& [key, reason] : view.leaving) {
       if (reason.empty()) reason = fmt::format("too few other nodes have said that they hold {} of its epochs", epochs);

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "client/table_update.h"
 #include "log/archive.h"
 #include "log/restart.h"
 
@@ -60,6 +61,11 @@ struct NodeView {
   std::optional<Seconds> disk_hangs_for;          // Likewise.
   std::map<std::string, std::uint64_t> counters;  // Since the start, named as metrics are.
   std::weak_ptr<const Context> context;  // Of `epoch`, until the node moves on. It spares a chore reading it again.
+  // The newest table, if this run has taken it on its seal. The node may have yet to judge its epoch.
+  std::shared_ptr<const client::SealedTable> table;
+  SteadyTime table_taken_at;
+
+  std::optional<Epoch> newest_table() const { return table ? table->epoch() : last_complete; }
 };
 
 }  // namespace driftway

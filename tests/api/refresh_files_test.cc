@@ -72,6 +72,57 @@ class RefreshFilesTest : public testing::Test {
   std::map<Epoch, Bytes> tables;
 };
 
+// As a node that has the last epoch's seal and table, and has yet to judge it.
+class AheadOfJudgingTest : public RefreshFilesTest {
+ protected:
+  void SetUp() override {
+    RefreshFilesTest::SetUp();
+    for (int epoch = 0; epoch < 5; ++epoch) seal_changes(30);
+    Api judged(log.sources(), Audience::kPublic);
+    for (const std::string route : kClientsRoutes) as_judged[route] = *judged.answer({.target = kLatest + route}).body;
+
+    const client::TableUpdate base{{3}, tables.at({3})};
+    const AggregateSeal seal = AggregateSeal::of(log.archive.load<Seal>(Table::kSeal, {4}).value(), CommitteeKeys(1));
+    log.view.table = std::make_shared<const client::SealedTable>(seal, client::update_to(&base, tables.at({4})));
+    log.view.table_taken_at = log.clock.time.steady;
+    log.view.epoch = {4};
+    log.view.last_complete = Epoch{3};
+    for (const Table table : {Table::kSeal, Table::kVerdict}) withheld.insert(log.archive.values.extract({table, {4}}));
+  }
+
+  static constexpr std::array kClientsRoutes{"refresh/1", "refresh/3", "refresh/new", "statement",
+                                             "bundle",    "update",    "handover"};
+  static constexpr const char* kLatest = "/v1/epochs/latest/";
+  std::map<std::string, std::string> as_judged;
+  decltype(MemoryArchive::values) withheld;
+};
+
+TEST_F(AheadOfJudgingTest, ClientsGetTheBytesThatTheyWouldAfterIt) {
+  for (const auto& [route, bytes] : as_judged)
+    EXPECT_EQ(*api->answer({.target = kLatest + route}).body, bytes) << route;
+}
+
+TEST_F(AheadOfJudgingTest, OtherRoutesWaitForItAndNeverCallTheEpochBeforeTheLatest) {
+  const auto epoch_at = [&](const char* target) {
+    return std::string(api->answer({.target = target}).headers.get("Driftway-Epoch"));
+  };
+  for (const char* target : {"/v1/epochs/latest/verdict", "/v1/epochs/held/verdict", "/v1/epochs/4/verdict"}) {
+    const HttpRequest request{.target = target, .wake = [] {}};
+    EXPECT_FALSE(api->try_answer(request)) << target;
+  }
+  sources.waiting_room = std::make_shared<Worker>();
+  restart();  // The last one's thread reads the view.
+
+  log.clock.time.steady += Seconds{10};
+  EXPECT_EQ(api->answer({.target = "/v1/epochs/latest/verdict"}).status, HttpStatus::kUnavailable);
+  EXPECT_EQ(epoch_at("/v1/epochs/held/verdict"), "3");
+  EXPECT_EQ(epoch_at("/v1/epochs/held/statement"), "4");
+
+  log.archive.values.merge(withheld);
+  log.view.last_complete = Epoch{4};
+  EXPECT_EQ(epoch_at("/v1/epochs/latest/verdict"), "4");
+}
+
 TEST_F(RefreshFilesTest, EachAppliesToEveryTableOfItsStepThoughTheNodeKeepsOnlyTheLast) {
   while (log.view.epoch < Epoch{300}) {
     if (random.below(10) == 0) log.seal(false);

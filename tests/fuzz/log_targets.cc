@@ -83,6 +83,10 @@ void start_node(const Life& life) {
   for (std::size_t event = 0; event < kEventsAfterStart; ++event) host.step(life.events.at(event));
 }
 
+bool is_read_at_start(Table table) {
+  return table == Table::kHead || table == Table::kJournal || table == Table::kTable;
+}
+
 // One value of a store is replaced, as if its checksum had been mended or the store were a stranger's.
 void run_table(ByteView input) {
   const History& history = History::get();
@@ -90,7 +94,7 @@ void run_table(ByteView input) {
   const auto key = take_head<Key>(input);
   require(life.store.values.contains(key), "the store has no such value");
   life.store.values[key].assign(input.begin(), input.end());
-  if (key.table == Table::kHead || key.table == Table::kJournal) return start_node(life);
+  if (is_read_at_start(key.table)) return start_node(life);
   if (key.table == Table::kState && key.epoch == life.store.load<Head>(Table::kHead)->epoch) return start_node(life);
   if (key.table == Table::kVerdict) canonical<Verdict>(input);
   if (key.table == Table::kSealedAt) canonical<WallTime>(input);
@@ -121,8 +125,7 @@ std::vector<Bytes> table_seeds() {
       const auto has = [&, epoch = key.epoch](Table table) {
         return lives[life].store.get({table, epoch}).has_value();
       };
-      const bool is_read =
-          key.table == Table::kHead || key.table == Table::kJournal || (has(Table::kState) && has(Table::kSeal));
+      const bool is_read = is_read_at_start(key.table) || (has(Table::kState) && has(Table::kSeal));
       if (!is_read) continue;
       by_kind[{key.table, key.slot}] = with_head(static_cast<std::uint8_t>(life), with_head(key, value));
     }

@@ -1,1 +1,1 @@
-driftway_library(protocol_common driftway_log)
+driftway_library(protocol_common driftway_client_core)

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "client/table_update.h"
 #include "log/gaps.h"
 #include "protocol/common/key_watch.h"
 #include "protocol/settings.h"
@@ -42,7 +43,9 @@ struct LocalState {
   KeyWatch key_watch;
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
   std::optional<std::uint32_t> last_pledged_percent;
+  std::shared_ptr<const client::SealedTable> table;  // The last that TableFlood took.
 
+  bool serves_table_of(Epoch epoch) const { return table && table->epoch() == epoch; }
   Epoch floor() const { return last_endorsed ? last_endorsed->first_epoch() : Epoch{}; }
   bool may_vote_for(const PublicKey& key) const { return std::ranges::binary_search(head.hosted.value(), key); }
 };

@@ -316,7 +316,7 @@ struct Listening {
   std::vector<Share> shares;
 };
 
-// Release 0.4.0 lacks the messages from here to Stance. They are sent only about version 5, or in answer.
+// Release 0.4.0 lacks the messages from here to HaveTable. They are sent only about version 5, or in answer.
 
 // Two endorsers of one record swap what they have: the first says what that is, and each then sends what the other
 // lacks.
@@ -367,6 +367,11 @@ struct Stance {
   bool has_listed = false;
 };
 
+// See epoch/table_flood.h, which also sends a client::RefreshFile.
+struct HaveTable {
+  Epoch epoch;
+};
+
 // The answer to any Get: ask elsewhere.
 struct Unavailable {
   Epoch epoch;
@@ -384,6 +389,6 @@ using Message =
                  Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
                  Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Retired<27>,
                  GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists, ShortOutline, Endorsements,
-                 Restarted, GetRestart, RestartPage, GetStance, Stance>;
+                 Restarted, GetRestart, RestartPage, GetStance, Stance, client::RefreshFile, HaveTable>;
 
 }  // namespace driftway

@@ -234,8 +234,7 @@ void OpenEpoch::advance() {
   for (std::uint64_t additions = ~std::uint64_t{0}; std::exchange(additions, pool_.additions()) != pool_.additions();) {
     dispatch_arrivals();
     if (stage_ < Stage::kDecided) advance_until_decided();
-    if (stage_ == Stage::kDecided) sealer_.advance();
-    if (stage_ == Stage::kDecided && sealer_.is_done()) commit_seal();
+    if (stage_ == Stage::kDecided) advance_until_sealed();
   }
   endorsements_.advance();
   peers_.roll_call().doubt_the_epoch(stage_ >= Stage::kClosed && has_endorsed());
@@ -326,6 +325,13 @@ void OpenEpoch::advance_until_decided() {
   speculation_.advance(gossip_);
 }
 
+// The table is committed first and alone, since clients wait for it.
+void OpenEpoch::advance_until_sealed() {
+  const bool is_served = local_.serves_table_of(context_->epoch());
+  sealer_.advance(is_served ? &local_.table->seal.statement : nullptr);
+  if (sealer_.is_done() && (is_served || !context_->floods_tables() || !sealer_.table().bytes)) commit_seal();
+}
+
 void OpenEpoch::publish_lists(const Bitmap& seats) {
   List list = make_list(*context_, local_, pool_, cutoff_.time_to_state());
   const Bitmap named = changes_.name_in(list);
@@ -380,7 +386,7 @@ void OpenEpoch::commit_seal() {
   if (statement.complete) head.last_complete = epoch;
   guard_.on_sealed(*final_block_, outcome.next);
 
-  outbox_.store(write_of(Table::kSeal, epoch, sealer_.seal()));
+  outbox_.store(write_of(Table::kSeal, epoch, *sealer_.seal()));
   outbox_.store(write_of(Table::kOpenings, epoch, sealer_.openings()));
   outbox_.store({{Table::kVerdict, epoch}, std::move(outcome.verdict)});
   outbox_.store(write_of(Table::kSealedAt, epoch, outbox_.now.wall));
@@ -402,7 +408,7 @@ void OpenEpoch::commit_seal() {
   stage_ = Stage::kSealed;
   outbox_.note_step("sealed");
   outbox_.notice(fmt::format("epoch {}: {}", epoch.value, outbox_.step_times.text(statement.closed_at)));
-  subscriptions_.publish(Sealed{sealer_.seal(), sealer_.openings()});
+  subscriptions_.publish(Sealed{*sealer_.seal(), sealer_.openings()});
   const auto lacks_seal = [&](const Progress& theirs) {
     return theirs.epoch == epoch && theirs.stage < Stage::kSealed;
   };

@@ -26,6 +26,7 @@ class OpenEpoch {
   void abandon(const Context& later);  // Which is known to be final.
 
   const Context& context() const { return *context_; }
+  const Sealer& sealer() const { return sealer_; }
   void describe(NodeView& view) const;  // Fills in what only the open epoch knows.
   Progress progress() const;
   Stance stance() const;
@@ -51,6 +52,7 @@ class OpenEpoch {
   bool may_push_blocks(LinkId link) const;
   void dispatch_arrivals();
   void advance_until_decided();
+  void advance_until_sealed();
   void publish_lists(const Bitmap& seats);
   std::string reason_to_wait() const;
   void decide(const CertifiedVote& finalization, const std::shared_ptr<const Block>& block);

@@ -28,6 +28,7 @@ void Sealer::begin(std::shared_ptr<const Block> final_block, const Precomputed& 
       lifetime_, [ruling = precomputed.ruling] { return ruling.get(); },
       [this, judged = precomputed.judgement](Ruling ruling) {
         outbox_.note_step("judged");
+        if (ruling.complete) table_ = {ruling.table, ruling.table_bytes};
         ruling_ = std::move(ruling);
         if (const std::optional<std::string>& failure = judged.get().failure) {
           outbox_.count("rule_failures");
@@ -69,7 +70,7 @@ void Sealer::on_message(LinkId link, const Message& message) {
   if (request != nullptr) request->give_up_on(link);  // Another is asked only if these openings turn out to be wrong.
 }
 
-void Sealer::advance() {
+void Sealer::advance(const Statement* served) {
   const Context& context = *context_;
   const bool has_enough = verified_.openings.size() + unverified_.size() >= context.sharing.threshold;
   if (sum_ && has_enough && !verifying_ && !verified_.beacon) verify_openings();
@@ -79,11 +80,12 @@ void Sealer::advance() {
       seal_ = Seal{outcome_->statement, std::move(*quorum)};
     }
   }
-  if (is_done() && seal_->statement != outcome_->statement) {
+  for (const Statement* sealed : {served, seal_ ? &std::as_const(seal_->statement) : nullptr}) {
+    if (!outcome_ || sealed == nullptr || *sealed == outcome_->statement) continue;
     throw Error(
         "epoch {}: this node computed verdict {}, but the committee sealed {}. The node's program, memory or "
         "store is at fault, and it stops rather than serve a different answer.",
-        context.epoch().value, to_hex(outcome_->statement.verdict), to_hex(seal_->statement.verdict));
+        context.epoch().value, to_hex(outcome_->statement.verdict), to_hex(sealed->verdict));
   }
   if (seal_ && (verified_.beacon || verifying_ || has_enough)) return;
   const std::vector<LinkId> sealed_peers = peers_.that_reached(context.epoch(), Stage::kSealed);

@@ -11,6 +11,11 @@ namespace driftway {
 // open the beacon and sign the result. Nothing is opened before `begin`, which needs the finality certificate.
 class Sealer {
  public:
+  struct RuledTable {
+    Digest hash;
+    std::shared_ptr<const Bytes> bytes;  // Null until the node has judged, and for an incomplete epoch.
+  };
+
   Sealer(std::shared_ptr<const Context> context, const Roles& roles, Outbox& outbox, Peers& peers, Publisher& publisher,
          Subscriptions& subscriptions)
       : context_(std::move(context)),
@@ -26,11 +31,13 @@ class Sealer {
   void on_item(Topic topic, const Part& item);
   void on_message(LinkId link, const Message& message);
 
-  // Throws Error if a quorum sealed something else than this node computed.
-  void advance();
+  // Throws Error if a quorum sealed something else than this node computed. `served` is the seal of the table that it
+  // already serves for this epoch, if any.
+  void advance(const Statement* served);
 
   bool is_done() const { return outcome_ && seal_; }
-  const Seal& seal() const { return *seal_; }
+  const Seal* seal() const { return seal_ ? &*seal_ : nullptr; }
+  const RuledTable& table() const { return table_; }
   Outcome& outcome() { return *outcome_; }
   Openings openings() const;
   void prepare_next_epoch();  // Drawing its schedule is slow, and nobody waits for that as they do for the seal.
@@ -59,6 +66,7 @@ class Sealer {
   Hedged<> requests_;
   std::shared_ptr<const Block> block_;
   std::optional<Ruling> ruling_;
+  RuledTable table_;
   std::shared_ptr<const EncryptedShares> sum_;
   std::vector<SeatOpening> unverified_;
   bool verifying_ = false;

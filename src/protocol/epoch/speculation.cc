@@ -12,11 +12,6 @@ bool matches(Section section, const Bitmap& expected, const Block& block, const 
   return !expected.empty() && pooled[section] == expected && block.body[section].size() == expected.count();
 }
 
-template <typename Work>
-auto when_asked(Work work) {
-  return std::async(std::launch::deferred, std::move(work)).share();
-}
-
 }  // namespace
 
 // One attempt comes soon after the last reports were due, at a random time so that nodes which share a machine take

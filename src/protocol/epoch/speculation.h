@@ -13,7 +13,12 @@
 
 namespace driftway {
 
-// Each is computed once, by the first job that asks for it. A later job waits for that one.
+// The result is computed once, by the first job that asks for it. A later job waits for that one.
+template <typename Work>
+auto when_asked(Work work) {
+  return std::async(std::launch::deferred, std::move(work)).share();
+}
+
 struct Precomputed {
   std::shared_future<Judged> judgement;
   std::shared_future<EncryptedShares> summed_dealings;
