@@ -167,6 +167,7 @@ def outposts(
     most: float = 1e9,
     friends: float = 4,
     friends_km: float = 0,
+    base_km: float = 0,
     liars: float = 3,
     hosts: float = 5,
     km_per_ms: float = 62,
@@ -206,6 +207,9 @@ def outposts(
         around = hosts_around(world, claim, hosts)
         world.add_hosts(np.flatnonzero(site_of == n), around)
         far[n] = around[0]
+        if base_km:
+            offers = np.flatnonzero(km(claim, atlas.places.point[: atlas.anchors]) > base_km)
+            r.at[site_of == n] = offers[atlas.ms[sites[n].base, offers].argmin()]
 
     def event(a: Array, b: Array, ms: Array) -> Array:
         points = unit(r.lat, r.lon)

@@ -40,6 +40,7 @@ ATTACKS: dict[str, tuple[Callable[..., Epochs], dict[str, float]]] = {
     "slander": (refusals.slander, {}),
     "splitters": (refusals.splitters, {}),
     "blackout": (refusals.blackout, {}),
+    "pull": (refusals.pull, {}),
     "antipodes": (refusals.antipodes, {}),
     "scatter": (refusals.scatter, {}),
     "ladder": (from_afar.ladder, {}),

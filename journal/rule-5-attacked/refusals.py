@@ -149,6 +149,7 @@ def scatter(
     silent: float = 0,
     answers: float = 1,
     spread_km: float = 190,
+    newcomers: float = 0,
 ) -> Epochs:
     """Each key is a town of its own around the honest, so that it is drawn as often as a town of one. All then call the
     honest nearby slow, or are `silent`. `country` 1 keeps them to America. With `answers` 0 they only report so."""
@@ -170,6 +171,10 @@ def scatter(
     r.pad[added] += away[chosen] / KM_PER_MS
     for _ in range(SETTLING_EPOCHS + 3):
         game.play()
+    if newcomers:
+        honest = world.add(world.rng.choice(r.at[honest], int(newcomers)), colludes=False)
+        r = world.relays
+    is_target = world.mask(honest)
 
     def event(a: Array, b: Array, ms: Array) -> Array:
         is_hit = (
@@ -177,7 +182,7 @@ def scatter(
             & (atlas.km[r.at[a], r.at[b]] < within_km)
             & (r.colludes[a] | (answers > 0))
         )
-        return np.where(is_hit, np.inf if silent else ms + late_ms, ms)
+        return np.where(is_hit & (is_target[a] | is_target[b]), np.inf if silent else ms + late_ms, ms)
 
     for _ in range(10):
         yield honest, game.play(event)
@@ -215,3 +220,34 @@ def blackout(game: Game, west: float = -180, east: float = 180, spare: float = 0
 
     for _ in range(10):
         yield honest, game.play(event)
+
+
+def pull(game: Game, each: float = 40, away_km: float = 250, victims: float = 1, skipped: float = 0) -> Epochs:
+    """Witnesses run in a town, and claim spots across a border. Then they stop delaying their answers to a share of
+    the town, which so seems to be in the other country. Only those are watched."""
+    world, atlas = game.world, game.world.atlas
+    watched, points, bases = [], [], []
+    for anchor, _ in world.towns()[int(skipped) :]:
+        start, away = atlas.places.point[anchor], world.rng.uniform(55, away_km, 300)
+        spots = toward(start, world.rng.normal(size=(300, 3)), away)
+        countries = game.countries_at(spots)
+        abroad = spots[(countries > 0) & (countries != atlas.places.country[anchor])]
+        if len(abroad) >= 10 and len(bases) + each <= room_in(world):
+            nearest = abroad[km(abroad, start).argmin()]
+            points += list(np.resize(abroad[np.argsort(km(abroad, nearest))][:20], (int(each), 3)))
+            bases += [anchor] * int(each)
+            watched += list(np.flatnonzero(atlas.km[anchor, world.relays.at] <= 50))
+    added = world.add(bases)
+    game.claim(added, np.array(points))
+    ids = np.array(watched)[world.rng.random(len(watched)) < victims]
+    r, is_victim = world.relays, world.mask(ids)
+    r.pad[added] += km(np.array(points), atlas.places.point[bases]) / KM_PER_MS
+    for _ in range(2 * SETTLING_EPOCHS):
+        game.play()
+
+    def event(a: Array, b: Array, ms: Array) -> Array:
+        is_pulled = (r.colludes[a] & is_victim[b] | r.colludes[b] & is_victim[a]) & (atlas.km[r.at[a], r.at[b]] <= 50)
+        return np.where(is_pulled, world.route_ms(a, b), ms)
+
+    for _ in range(10):
+        yield ids, game.play(event)
