@@ -226,7 +226,8 @@ def pull(game: Game, each: float = 40, away_km: float = 250, victims: float = 1,
     """Witnesses run in a town, and claim spots across a border. Then they stop delaying their answers to a share of
     the town, which so seems to be in the other country. Only those are watched."""
     world, atlas = game.world, game.world.atlas
-    watched, points, bases = [], [], []
+    watched, points = [], []
+    bases: list[int] = []
     for anchor, _ in world.towns()[int(skipped) :]:
         start, away = atlas.places.point[anchor], world.rng.uniform(55, away_km, 300)
         spots = toward(start, world.rng.normal(size=(300, 3)), away)
