@@ -20,7 +20,7 @@ void renumber(std::vector<T>& by_relay, std::span<const std::uint32_t> numbers) 
 }  // namespace
 
 ByTown::ByTown(std::span<const Subject> roster, const Schedule& pairs, const Measurements& reports)
-    : numbers(roster.size()), schedule{.first = {0}, .partners = std::vector<RelayIndex>(pairs.partners.size())} {
+    : numbers(roster.size()), schedule{.first = {0}} {
   const Towns towns(roster);
   subjects.reserve(roster.size());
   for (const std::uint32_t relay : std::views::join(towns.relays)) {
@@ -32,14 +32,16 @@ ByTown::ByTown(std::span<const Subject> roster, const Schedule& pairs, const Mea
   // The schedule is symmetric, so writing each relay into its partners' lists, in the new order, sorts them all.
   std::vector<std::uint32_t> next(roster.size());
   for (std::size_t relay = 0; relay < roster.size(); ++relay) next[relay] = schedule.first[numbers[relay]];
+  std::vector<RelayIndex> partners(pairs.partners.size());
   Measurements heard(reports.size());
   for (const std::uint32_t relay : std::views::join(towns.relays)) {
     for (std::uint32_t entry = pairs.first[relay]; entry < pairs.first[relay + 1]; ++entry) {
       const std::uint32_t mirror = next[pairs.partners[entry].value]++;
-      schedule.partners[mirror] = {numbers[relay]};
+      partners[mirror] = {numbers[relay]};
       heard[mirror] = reports[entry];
     }
   }
+  schedule.partners = SharedList(std::move(partners));
   measurements = incoming(schedule, heard);
 }
 

@@ -49,17 +49,19 @@ Twin::Evidence Twin::among_founders(const Context& context, const Measurements& 
   for (const Relay& relay : context.state.roster) as_founder.push_back(find_relay(founders_, relay.id()));
   Evidence evidence{.draw = roles_among(context.draw, as_founder, founders_.size())};
   evidence.draw.schedule = {.first = {0}};
+  std::vector<RelayIndex> partners;
   for (const Relay& founder : founders_) {
     if (const std::optional<RelayIndex> relay = find_relay(context.state.roster, founder.id())) {
       for (std::uint32_t entry = schedule.first[relay->value]; entry < schedule.first[relay->value + 1]; ++entry) {
         const std::optional<RelayIndex> partner = as_founder[schedule.partners[entry].value];
         if (!partner) continue;
-        evidence.draw.schedule.partners.push_back(*partner);
+        partners.push_back(*partner);
         evidence.measurements.push_back(measurements[entry]);
       }
     }
     evidence.draw.schedule.first.push_back(static_cast<std::uint32_t>(evidence.measurements.size()));
   }
+  evidence.draw.schedule.partners = SharedList(std::move(partners));
   return evidence;
 }
 

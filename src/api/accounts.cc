@@ -17,7 +17,7 @@ std::shared_ptr<const EpochAccounts> judged_again(const EpochAtHand& at_hand) {
   }
   Body body = at_hand.read<Block>(Table::kBlock, "block").body;
   return std::make_shared<const EpochAccounts>(at_hand.network, std::move(state), std::move(body),
-                                               at_hand.read<Verdict>(Table::kVerdict, "verdict"), at_hand.archive);
+                                               at_hand.read<Verdict>(Table::kVerdict, "verdict"), at_hand.next_state());
 }
 
 }  // namespace
@@ -47,6 +47,10 @@ EpochAtHand::EpochAtHand(const Call& call, Epoch its_epoch)
                     "this node has too little memory to judge {} relays again: ask another", relays_);
   }
   require_room_now();
+}
+
+std::shared_ptr<const State> EpochAtHand::next_state() const {
+  return state_of(epoch + 1, archive, view_()->context.lock());
 }
 
 void EpochAtHand::require_room_now() const {

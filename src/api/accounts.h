@@ -21,6 +21,8 @@ class EpochAtHand {
     return std::move(*part);
   }
 
+  std::shared_ptr<const State> next_state() const;  // Null if it is not kept.
+
   template <typename Value>
   std::shared_ptr<const Value> shelved(std::shared_ptr<const Value> (*make)(const EpochAtHand&)) const {
     return shelf_->find_or_make<Value>(epoch, relays_, [&] {

@@ -6,19 +6,24 @@
 namespace driftway {
 namespace {
 
-// An explanation does not need the history, so one that cannot be read only shortens the spell.
-Spell spell_in_history(const Call& call, const Account& account, Epoch epoch) try {
-  return call.sources.history->spell(account.relay.id, account.finding.status, epoch);
-} catch (const Error&) {
-  return {account.finding.status, epoch, Spell::Before::kNotKept};
+// An explanation does not need the history, so one that cannot be read only shortens its past.
+void add_past(const history::Index& index, Epoch epoch, Account& account) {
+  const Finding& finding = account.finding;
+  if (finding.status != Status::kVerified) account.spell = {finding.status, epoch, Spell::Before::kNotKept};
+  try {
+    if (account.spell) account.spell = index.spell(account.relay.id, finding.status, epoch);
+    account.history = index.findings(account.relay.id, {history_from(epoch), epoch});
+  } catch (const Error&) {
+    account.history.clear();
+  }
+  account.history.push_back({epoch, finding.status, finding.reason, finding.score_percent, finding.basis});
 }
 
 HttpResponse render(const Call& call, Epoch epoch, const std::string& name) {
   const Statement statement = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement;
   const std::shared_ptr<const EpochAccounts> accounts = statement.complete ? accounts_of(call, epoch) : nullptr;
-  return json_response(
-      explanation_json(call.genesis().audit.model, statement, accounts.get(), name,
-                       [&](const Account& account) { return spell_in_history(call, account, epoch); }));
+  return json_response(explanation_json(call.genesis().audit.model, statement, accounts.get(), name,
+                                        [&](Account& account) { add_past(*call.sources.history, epoch, account); }));
 }
 
 HttpResponse explanation(const Call& call) {

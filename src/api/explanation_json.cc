@@ -8,7 +8,7 @@
 namespace driftway {
 
 Json explanation_json(const LatencyModel& model, const Statement& statement, const EpochAccounts* accounts,
-                      const std::string& name, const std::function<Spell(const Account&)>& spell_of) {
+                      const std::string& name, const std::function<void(Account&)>& add_past) {
   const Epoch epoch = statement.epoch;
   std::optional<Account> account;
   Words words = words_for_incomplete(epoch);
@@ -19,7 +19,7 @@ Json explanation_json(const LatencyModel& model, const Statement& statement, con
       words = words_for_stranger(epoch, !relays_called(accounts->admitted(), name).empty());
     } else if (relays.size() == 1) {
       Account& found = account.emplace(accounts->account_of(relays.front()));
-      if (found.finding.status != Status::kVerified && spell_of) found.spell = spell_of(found);
+      if (add_past) add_past(found);
       words = words_for(found);
     } else {
       words = words_for_shared_address(relays.size());
@@ -37,7 +37,7 @@ Json explanation_json(const LatencyModel& model, const Statement& statement, con
               {"advice", words.advice},
               {"finding", account ? row_of(account->relay, account->finding) : Json()},
               {"at_address", std::move(sharers)},
-              {"history_from", EpochAccounts::history_from(epoch)}};
+              {"history_from", history_from(epoch)}};
   answer.update(evidence_json(account.value_or(Account{}), model));
   return answer;
 }

@@ -22,7 +22,9 @@ Json about(const Period& period, std::size_t known) {
 
 // For a name of which the period has no trace. It may be an address, or a mistake.
 std::string id_in_roster(const Call& call, const std::string& name) {
-  const Roster roster = decode<State>(call.stored(Table::kState, call.view.epoch, "state")).roster;
+  const std::shared_ptr<const State> state = state_of(call.view.epoch, call.sources.archive, call.view.context.lock());
+  if (!state) call.missing(call.view.epoch, "state");
+  const Roster& roster = state->roster;
   const std::vector<RelayIndex> relays = relays_called(roster, name);
   if (relays.empty()) {
     throw HttpError(HttpStatus::kNotFound, "relay",
@@ -94,11 +96,11 @@ Sheet changes_sheet(const Call& call) {
                {"behind", period.is_behind()}},
               {"change", "id", "old_country", "old_lat", "old_lon", "old_status", "old_reason", "old_basis",
                "claimed_country", "claimed_lat", "claimed_lon", "status", "reason", "basis"}};
-  const Index& index = *call.sources.history;
+  const std::vector<Roll> rolls = call.sources.history->rolls(std::array{first.epoch, last.epoch});
   const auto claims_it = [&](const std::optional<Mark>& mark) {
     return mark && is_among(countries, mark->claim.country);
   };
-  for (const auto& [kind, id, before, after] : changes_between(index.roll(first.epoch), index.roll(last.epoch))) {
+  for (const auto& [kind, id, before, after] : changes_between(rolls[0], rolls[1])) {
     if (!claims_it(before) && !claims_it(after)) continue;
     sheet.rows.push_back({to_string(kind), id});
     check_length(call, sheet.rows.size());

@@ -46,14 +46,15 @@ Schedule schedule_of(std::size_t relays, std::span<const Pair> pairs) {
   std::partial_sum(schedule.first.begin(), schedule.first.end(), schedule.first.begin());
   std::ranges::transform(next, schedule.first, next.begin(), std::plus{});
 
-  schedule.partners.resize(schedule.first.back());
-  unsorted.for_each([&](std::uint32_t lower, std::uint32_t higher) { schedule.partners[next[lower]++] = {higher}; });
+  std::vector<RelayIndex> partners(schedule.first.back());
+  unsorted.for_each([&](std::uint32_t lower, std::uint32_t higher) { partners[next[lower]++] = {higher}; });
   next = schedule.first;
   for (std::uint32_t lower = 0; lower < relays; ++lower) {
     for (std::uint32_t entry = next[lower]; entry < schedule.first[lower + 1]; ++entry) {
-      schedule.partners[next[schedule.partners[entry].value]++] = {lower};
+      partners[next[partners[entry].value]++] = {lower};
     }
   }
+  schedule.partners = SharedList(std::move(partners));
   return schedule;
 }
 

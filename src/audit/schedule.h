@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "audit/round_trip.h"
+#include "audit/shared_list.h"
 
 namespace driftway {
 
@@ -17,11 +18,11 @@ struct Pair {
 // Who times whom. Symmetric: both ends time a pair.
 struct Schedule {
   std::vector<std::uint32_t> first;  // Relay r's partners are partners[first[r]] up to partners[first[r + 1]].
-  std::vector<RelayIndex> partners;  // Ascending for each relay.
+  SharedList<RelayIndex> partners;   // Ascending for each relay.
 
   // One relay's part of anything that is in step with `partners`.
-  template <typename T>
-  std::span<const T> part_of(const std::vector<T>& entries, RelayIndex relay) const {
+  template <typename List>
+  std::span<const typename List::value_type> part_of(const List& entries, RelayIndex relay) const {
     return std::span(entries).subspan(first[relay.value], first[relay.value + 1] - first[relay.value]);
   }
   std::span<const RelayIndex> partners_of(RelayIndex relay) const { return part_of(partners, relay); }

@@ -32,14 +32,6 @@ struct Rival : Explanation::Rival {
   std::optional<Country> country;  // Empty at sea.
 };
 
-struct PastFinding {
-  Epoch epoch;
-  Status status{};
-  Reason reason{};
-  std::uint8_t score_percent = 0;
-  Basis basis{};
-};
-
 struct Account {
   Audited relay;
   Finding finding;
@@ -56,8 +48,8 @@ struct Account {
   std::vector<std::string> objectors;
   std::optional<Explanation::Past> past;
   std::optional<Explanation::Proving> proving;
-  std::vector<PastFinding> history;  // Oldest first, ending with this epoch.
-  std::optional<Spell> spell;        // Unless it is verified. It is from the node's history, and the route adds it.
+  std::vector<PastFinding> history;  // Oldest first. It is from the node's history, and the route adds it.
+  std::optional<Spell> spell;        // Unless it is verified. Likewise.
   std::optional<Offer> offer;        // A study has no clients.
 };
 

@@ -1,6 +1,6 @@
 // One complete epoch, judged again so that any relay's part in it can be looked up.
 //
-// A finding depends on whom the whole network believes, so making one costs as much as the verdict did. Each account
+// A finding depends on whom the whole network believes, so making one costs much of what the verdict did. Each account
 // then costs one tally, by the code of the epoch's own rules.
 #pragma once
 
@@ -11,12 +11,10 @@ namespace driftway {
 
 class EpochAccounts {
  public:
-  static constexpr std::uint32_t kHistoryEpochs = 48;
-  static Epoch history_from(Epoch last) { return last - std::min(last.value, kHistoryEpochs - 1); }
-
-  // The epoch must be complete, and its rules must have `explain`. `archive` gives the history, and is not kept.
+  // The epoch must be complete, and its rules must have `explain`. `next` is the next epoch's state, or null, and is
+  // not kept. `explain_again` is empty, or that of this epoch's Assessment.
   EpochAccounts(const std::shared_ptr<const Network>& network, State state, Body body, Verdict verdict,
-                const Archive& archive);
+                std::shared_ptr<const State> next, const Explain& explain_again = {});
   EpochAccounts(const EpochAccounts&) = delete;
   EpochAccounts& operator=(const EpochAccounts&) = delete;
 
@@ -29,23 +27,12 @@ class EpochAccounts {
   Location location_of(RelayIndex relay) const;  // As of that account, and far quicker.
 
  private:
-  struct ShortFinding {
-    Status status{};
-    Reason reason{};
-    std::uint8_t score_percent = kNotJudged;
-    Basis basis{};
-  };
-  static constexpr std::uint8_t kNotJudged = UINT8_MAX;
-
-  void read_history(const Archive& archive);
-
   Context context_;
   Measurements measurements_;
   Explainer explainer_;
   Verdict verdict_;  // As sealed. In step with the roster.
   Offers offers_{verdict_, context_.state};
   Bitmap reported_;
-  std::map<Epoch, std::vector<ShortFinding>> history_;  // Each by relay.
   Roster admitted_;
 };
 

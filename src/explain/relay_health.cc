@@ -91,20 +91,14 @@ Digest settings_hash(const RelayHealth& relay) {
 }
 
 void assess(std::span<RelayHealth> relays, const Archive& archive, Epoch open, std::optional<Epoch> last_complete,
-            std::uint32_t most_changes, std::span<const std::shared_ptr<const Context>> at_hand) {
-  const auto state_of = [&](Epoch epoch) -> std::shared_ptr<const State> {
-    for (const std::shared_ptr<const Context>& context : at_hand) {
-      if (context && context->epoch() == epoch) return {context, &context->state};
-    }
-    std::optional<State> stored = archive.load<State>(Table::kState, epoch);
-    return stored ? std::make_shared<const State>(std::move(*stored)) : nullptr;
-  };
-  if (const std::shared_ptr<const State> state = state_of(open)) {
+            std::uint32_t most_changes, const std::shared_ptr<const Context>& of_open,
+            const std::shared_ptr<const Context>& of_last) {
+  if (const std::shared_ptr<const State> state = state_of(open, archive, of_open)) {
     read_enrolment(relays, state->roster);
   } else {
     throw Error("this copy of the log does not hold the state of epoch {}", open.value);
   }
-  if (last_complete) read_findings(relays, archive, *last_complete, state_of(*last_complete));
+  if (last_complete) read_findings(relays, archive, *last_complete, state_of(*last_complete, archive, of_last));
   count_times_passed_over(relays, archive, open, most_changes);
 }
 

@@ -41,10 +41,11 @@ struct RelayHealth {
 // Of its first three fields: what tells whether a running node has the relay as a file does.
 Digest settings_hash(const RelayHealth& relay);
 
-// Fills in the health of those that are not leaving. `archive` must hold the state of `open`. It is not read
-// for an epoch that is among `at_hand`, which may be null.
+// Fills in the health of those that are not leaving. `archive` must hold the state of `open`. The contexts are as for
+// state_of.
 void assess(std::span<RelayHealth> relays, const Archive& archive, Epoch open, std::optional<Epoch> last_complete,
-            std::uint32_t most_changes, std::span<const std::shared_ptr<const Context>> at_hand);
+            std::uint32_t most_changes, const std::shared_ptr<const Context>& of_open = {},
+            const std::shared_ptr<const Context>& of_last = {});
 
 // The first few in quotes, and how many more there are.
 std::string short_list(std::span<const std::string> ids);

@@ -1,5 +1,6 @@
 #include "history/index.h"
 
+#include <numeric>
 #include <ranges>
 #include <unordered_map>
 #include <utility>
@@ -7,12 +8,14 @@
 namespace driftway::history {
 namespace {
 
-// The slots of a volume, which is filed under its first epoch. Alarms are under their own epoch.
+// The slots of a volume, which is filed under its first epoch. Alarms and scores are under their own epoch.
 constexpr std::uint32_t kNotesSlot = 0;
 constexpr std::uint32_t kAlarmsSlot = 1;
 constexpr std::uint32_t kFirstShelfSlot = 2;
 constexpr std::uint32_t kShelves = 64;
 constexpr std::uint32_t kExaminedSlot = kFirstShelfSlot + kShelves + kSignsVersion;
+constexpr std::uint32_t kScoresSlot = 1 << 15;
+constexpr std::uint32_t kScoredSlot = kScoresSlot + 1;
 constexpr std::uint32_t kFirstTalliesSlot = 1 << 16;
 constexpr Country kEverywhere{};
 constexpr std::size_t kMostAlarmedEpochsInMemory = 48;
@@ -82,6 +85,7 @@ struct Shelved {
   Bytes runs;  // Decoded only for the relays that are wanted.
 };
 using Shelf = std::vector<Shelved>;
+using Scores = std::array<Bytes, kShelves>;
 using Notes = std::vector<EpochNote>;
 using Tallies = std::vector<Tally>;  // From the volume's first epoch, to the last in which a relay claims the country.
 
@@ -111,7 +115,10 @@ void count_in(Tally& tally, const Mark& mark) {
 class OpenVolume {
  public:
   OpenVolume(const Archive& store, Epoch first)
-      : store_(store), first_(first), notes_(filed<Notes>(store, first, kNotesSlot)) {
+      : store_(store),
+        first_(first),
+        notes_(filed<Notes>(store, first, kNotesSlot)),
+        scored_(filed<std::vector<Epoch>>(store, first, kScoredSlot)) {
     for (std::uint32_t shelf = 0; shelf < kShelves; ++shelf) {
       for (auto& [id, runs] : filed<Shelf>(store, first, kFirstShelfSlot + shelf)) {
         relays_.emplace(std::move(id), decode<Runs>(runs));
@@ -120,9 +127,17 @@ class OpenVolume {
   }
 
   void add(const Verdict& verdict) {
-    const auto place = std::ranges::lower_bound(notes_, verdict.epoch, {}, &EpochNote::epoch);
-    require(volume_of(verdict.epoch) == first_ && (place == notes_.end() || place->epoch != verdict.epoch),
+    require(volume_of(verdict.epoch) == first_ && std::ranges::count(scored_, verdict.epoch) == 0,
             "the verdict is not one that this volume of the history lacks");
+    Scores scores;
+    for (std::size_t row = 0; row < verdict.relays.size(); ++row) {
+      scores.at(shelf_of(verdict.relays[row].id)).push_back(verdict.findings[row].score_percent);
+    }
+    scored_.push_back(verdict.epoch);
+    if (verdict.complete) scores_.push_back(filing(verdict.epoch, kScoresSlot, scores));
+
+    const auto place = std::ranges::lower_bound(notes_, verdict.epoch, {}, &EpochNote::epoch);
+    if (place != notes_.end() && place->epoch == verdict.epoch) return;
     EpochNote& note = *notes_.insert(place, {verdict.epoch, verdict.closed_at, verdict.complete});
     if (!verdict.complete) note.alarms.emplace();
     const auto at = static_cast<std::uint16_t>(verdict.epoch.value - first_.value);
@@ -133,13 +148,18 @@ class OpenVolume {
     }
   }
 
-  std::vector<Write> writes() const {
-    std::vector<Write> all{filing(first_, kNotesSlot, notes_)};
+  std::vector<Write> writes() && {
+    std::vector<Write> all = std::move(scores_);
+    all.push_back(filing(first_, kNotesSlot, notes_));
+    all.push_back(filing(first_, kScoredSlot, scored_));
     for (const auto& [slot, tallies] : tallies_) all.push_back(filing(first_, slot, tallies));
-    std::array<Shelf, kShelves> shelves;
-    for (const auto& [id, runs] : relays_) shelves.at(shelf_of(id)).push_back({id, encode(runs)});
-    for (std::uint32_t slot = kFirstShelfSlot; const Shelf& shelf : shelves)
+    std::array<std::vector<const std::pair<const std::string, Runs>*>, kShelves> shelves;
+    for (const auto& relay : relays_) shelves.at(shelf_of(relay.first)).push_back(&relay);
+    for (std::uint32_t slot = kFirstShelfSlot; const auto& relays : shelves) {
+      Shelf shelf;
+      for (const auto* relay : relays) shelf.push_back({relay->first, encode(relay->second)});
       all.push_back(filing(first_, slot++, shelf));
+    }
     return all;
   }
 
@@ -155,6 +175,8 @@ class OpenVolume {
   const Archive& store_;
   Epoch first_;
   Notes notes_;
+  std::vector<Epoch> scored_;
+  std::vector<Write> scores_;
   std::unordered_map<std::string, Runs> relays_;
   std::unordered_map<std::uint32_t, Tallies> tallies_;  // By slot.
 };
@@ -230,15 +252,26 @@ std::vector<Tally> Index::tallies(const std::set<Country>& countries, std::span<
   return sums;
 }
 
-Roll Index::roll(Epoch epoch) const {
-  Roll found;
-  for (std::uint32_t shelf = 0; shelf < kShelves; ++shelf) {
-    for (auto& [id, bytes] : filed<Shelf>(*store_, volume_of(epoch), kFirstShelfSlot + shelf)) {
+std::vector<Roll> Index::rolls(std::span<const Epoch> epochs) const {
+  std::set<Epoch> volumes;
+  for (const Epoch epoch : epochs) volumes.insert(volume_of(epoch));
+  std::vector<Roll> found(epochs.size());
+  for (const Epoch volume : volumes) {
+    Shelf all;
+    for (std::uint32_t shelf = 0; shelf < kShelves; ++shelf) {
+      std::ranges::move(filed<Shelf>(*store_, volume, kFirstShelfSlot + shelf), std::back_inserter(all));
+    }
+    std::ranges::sort(all, {}, &Shelved::id);
+    for (Roll& roll : found) roll.reserve(all.size());
+    for (Shelved& relay : all) {
+      const auto [id, bytes] = std::move(relay);  // So that the rolls take its memory.
       const auto runs = decode<Runs>(bytes);
-      if (const Mark* mark = runs.find(epoch)) found.push_back({std::move(id), *mark});
+      for (std::size_t which = 0; which < epochs.size(); ++which) {
+        const Mark* mark = volume_of(epochs[which]) == volume ? runs.find(epochs[which]) : nullptr;
+        if (mark != nullptr) found[which].push_back({id, *mark});
+      }
     }
   }
-  std::ranges::sort(found, {}, &Marked::id);
   return found;
 }
 
@@ -285,6 +318,47 @@ Spell Index::spell(const std::string& id, Status status, Epoch epoch) const {
   return {status, since, Spell::Before::kFirstVerdict};
 }
 
+std::vector<PastFinding> Index::findings(const std::string& id, EpochRange epochs) const {
+  const std::uint32_t shelf = shelf_of(id);
+  std::vector<PastFinding> found;
+  for (Epoch volume = volume_of(epochs.first); volume < epochs.end; volume = volume + kVolumeEpochs) {
+    Runs own;
+    std::vector<std::ptrdiff_t> places(kVolumeEpochs + 1);  // By epoch: how many on the shelf come before it.
+    for (const auto& [other, bytes] : filed<Shelf>(*store_, volume, kFirstShelfSlot + shelf)) {
+      if (other == id) own = decode<Runs>(bytes);
+      if (other >= id) continue;
+      for (const Run& run : decode<Runs>(bytes).runs) {
+        ++places.at(run.first);
+        --places.at(run.end);
+      }
+    }
+    std::partial_sum(places.begin(), places.end(), places.begin());
+    const Epoch end = std::min(epochs.end, volume + kVolumeEpochs);
+    for (Epoch epoch = std::max(epochs.first, volume); epoch < end; epoch = epoch + 1) {
+      const Mark* mark = is_skipped(epoch) ? nullptr : own.find(epoch);
+      const Bytes scores = mark == nullptr ? Bytes() : filed<Scores>(*store_, epoch, kScoresSlot).at(shelf);
+      if (scores.empty()) continue;
+      found.push_back({epoch, mark->status, mark->reason, scores.at(places[epoch.value - volume.value]), mark->basis});
+    }
+  }
+  return found;
+}
+
+std::vector<Epoch> Index::lacking(EpochRange of_one_volume) const {
+  std::set<Epoch> held;
+  for (const EpochNote& note : notes(of_one_volume)) {
+    if (!note.complete) held.insert(note.epoch);
+  }
+  for (const Epoch epoch : filed<std::vector<Epoch>>(*store_, volume_of(of_one_volume.first), kScoredSlot)) {
+    held.insert(epoch);
+  }
+  std::vector<Epoch> found;
+  for (Epoch epoch = of_one_volume.first; epoch < of_one_volume.end; epoch = epoch + 1) {
+    if (!held.contains(epoch)) found.push_back(epoch);
+  }
+  return found;
+}
+
 void Index::add(Epoch volume, const std::function<std::optional<Verdict>()>& next) {
   std::optional<OpenVolume> open;
   while (const std::optional<Verdict> verdict = next()) {
@@ -292,7 +366,7 @@ void Index::add(Epoch volume, const std::function<std::optional<Verdict>()>& nex
     open->add(*verdict);
   }
   if (!open) return;
-  store_->commit(open->writes());
+  store_->commit(std::move(*open).writes());
   ++revision_;
 }
 

@@ -3,6 +3,7 @@
 //
 // Epochs are filed in volumes of kVolumeEpochs. A volume has a note on each epoch, a tally for each country and epoch,
 // and the relays' runs of equal marks, spread over shelves by a hash of the id. Epochs may be added in any order.
+// Scores change too often for runs. An epoch has a byte for each of its relays, by shelf and then by id.
 #pragma once
 
 #include <atomic>
@@ -68,11 +69,13 @@ class Index {
 
   // These three are for epochs that have a note. With no country, the tallies are of all relays.
   std::vector<Tally> tallies(const std::set<Country>& countries, std::span<const EpochNote> epochs) const;
-  Roll roll(Epoch epoch) const;
+  std::vector<Roll> rolls(std::span<const Epoch> epochs) const;
   std::vector<Alarm> alarms(Epoch epoch) const;
 
   std::vector<Stretch> stretches(const std::string& id, EpochRange epochs) const;  // They cover the range, in order.
   Spell spell(const std::string& id, Status status, Epoch epoch) const;  // Of a relay with that status in that epoch.
+  std::vector<PastFinding> findings(const std::string& id, EpochRange epochs) const;  // Ascending.
+  std::vector<Epoch> lacking(EpochRange of_one_volume) const;  // Ascending. Release 0.4.0 left out the scores.
 
   // The newest epochs with alarms, of those that were examined since the start.
   std::map<Epoch, std::vector<AlarmNote>> alarms_since_start() const;
@@ -82,7 +85,7 @@ class Index {
   void set_problem(std::string cause);
   void repair();  // Has the store look after itself, which throws if that changed anything.
 
-  // Adds what `next` gives until it gives nothing, all at once. They are new here, and of this one volume.
+  // Adds what `next` gives until it gives nothing, all at once. They are lacking here, and of this one volume.
   void add(Epoch volume, const std::function<std::optional<Verdict>()>& next);
   void add_alarms(Epoch epoch, const std::vector<Alarm>& raised);  // To an epoch that has a note.
 

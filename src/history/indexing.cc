@@ -38,12 +38,12 @@ bool add_verdicts(Index& index, const Archive& archive, Epoch end, const std::fu
   bool goes_on = true;
   for (Epoch epoch = end; goes_on && epoch > Epoch{1};) {
     const Epoch volume = volume_of(epoch - 1);
-    const std::vector<EpochNote> known = index.notes({volume, epoch});
+    std::vector<Epoch> lacking = index.lacking({std::max(volume, Epoch{1}), std::exchange(epoch, volume)});
     index.add(volume, [&]() -> std::optional<Verdict> {
-      while (goes_on && epoch > std::max(volume, Epoch{1})) {
-        epoch = epoch - 1;
-        if (std::ranges::binary_search(known, epoch, {}, &EpochNote::epoch)) continue;
-        if (std::optional<Verdict> verdict = verdict_or_blank(archive, epoch)) {
+      while (goes_on && !lacking.empty()) {
+        const Epoch next = lacking.back();
+        lacking.pop_back();
+        if (std::optional<Verdict> verdict = verdict_or_blank(archive, next)) {
           goes_on = may_go_on();
           return verdict;
         }
@@ -66,36 +66,37 @@ std::vector<Epoch> window_epochs(std::span<const EpochNote> notes) {
   return epochs;
 }
 
-// Null unless the archive holds the epoch's block and state, and this program knows its rules.
-std::shared_ptr<const Timings> load_timings(const std::shared_ptr<const Network>& network, const Archive& archive,
-                                            Epoch epoch, std::shared_ptr<const Context> context) {
-  const std::optional<Block> block = archive.load<Block>(Table::kBlock, epoch);
-  if (!block) return nullptr;
-  if (!context || context->epoch() != epoch) {
-    std::optional<State> state = archive.load<State>(Table::kState, epoch);
-    if (!state) return nullptr;
-    context = std::make_shared<const Context>(network, std::move(*state));
-  }
-  return context->rules == nullptr ? nullptr : std::make_shared<const Timings>(timings_of(*context, block->body));
+// Empty unless the archive holds the epoch's block, and this program knows its rules.
+std::optional<Timings> load_timings(const Context& context, const Archive& archive) {
+  const std::optional<Block> block = archive.load<Block>(Table::kBlock, context.epoch());
+  return block && context.rules != nullptr ? std::optional(timings_of(context, block->body)) : std::nullopt;
+}
+
+std::optional<Timings> load_timings(const std::shared_ptr<const Network>& network, const Archive& archive,
+                                    Epoch epoch) {
+  std::optional<State> state = archive.load<State>(Table::kState, epoch);
+  return state ? load_timings(Context(network, std::move(*state)), archive) : std::nullopt;
 }
 
 // Goes from later epochs to earlier ones, and keeps what the next window shares with the last.
 class Examiner {
  public:
-  Examiner(const Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, AtHand& at_hand)
-      : index_(index), network_(network), archive_(archive), at_hand_(at_hand), timings_(at_hand.newest_timings) {}
+  Examiner(const Index& index, const std::shared_ptr<const Network>& network, const Archive& archive,
+           SavedTimings& saved)
+      : index_(index), network_(network), archive_(archive), saved_(saved) {}
 
   std::optional<std::vector<Alarm>> alarms_in(std::span<const Epoch> epochs) {
     timings_.erase(timings_.upper_bound(epochs.front()), timings_.end());
     AlarmWindow window;
     for (const Epoch epoch : epochs.first(std::min<std::size_t>(epochs.size(), 2))) {
-      if (!timings_.contains(epoch))
-        timings_[epoch] = load_timings(network_, archive_, epoch, std::exchange(at_hand_.context, {}));
-      const std::shared_ptr<const Timings>& timings = timings_[epoch];
-      if (!timings) return std::nullopt;
-      window.timings.push_back(timings.get());
-      auto& newest = at_hand_.newest_timings;
-      if (newest.lower_bound(epoch) == newest.end()) newest = {{epoch, timings}};
+      std::optional<Timings>& timings = timings_[epoch];
+      if (!timings) timings = saved_.read(epoch);
+      if (!timings) {
+        timings = load_timings(network_, archive_, epoch);
+        if (!timings) return std::nullopt;
+        saved_.keep(epoch, *timings);
+      }
+      window.timings.push_back(&*timings);
     }
     window.rolls = rolls_of(epochs);
     for (std::size_t back = 0; back < window.timings.size(); ++back) {
@@ -115,11 +116,11 @@ class Examiner {
  private:
   std::vector<const Roll*> rolls_of(std::span<const Epoch> epochs) {
     rolls_.erase(rolls_.upper_bound(epochs.front()), rolls_.end());
+    std::vector<Epoch> unread;
+    std::ranges::copy_if(epochs, std::back_inserter(unread), [&](Epoch epoch) { return !rolls_.contains(epoch); });
+    for (auto epoch = unread.begin(); Roll & roll : index_.rolls(unread)) rolls_[*epoch++] = std::move(roll);
     std::vector<const Roll*> rolls;
-    for (const Epoch epoch : epochs) {
-      if (!rolls_.contains(epoch)) rolls_[epoch] = index_.roll(epoch);
-      rolls.push_back(&rolls_[epoch]);
-    }
+    for (const Epoch epoch : epochs) rolls.push_back(&rolls_[epoch]);
     return rolls;
   }
 
@@ -127,8 +128,8 @@ class Examiner {
   const std::shared_ptr<const Network>& network_;
   const Archive& archive_;
   std::map<Epoch, Roll> rolls_;
-  AtHand& at_hand_;
-  std::map<Epoch, std::shared_ptr<const Timings>> timings_;
+  SavedTimings& saved_;
+  std::map<Epoch, std::optional<Timings>> timings_;
 };
 
 }  // namespace
@@ -146,8 +147,12 @@ Timings timings_of(const Context& context, const Body& body) {
   return timings;
 }
 
+void save_timings(const Context& sealed, const Archive& archive, SavedTimings& saved) {
+  if (const auto timings = load_timings(sealed, ForgivingArchive(archive))) saved.keep(sealed.epoch(), *timings);
+}
+
 bool update_index(Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
-                  const std::function<bool()>& may_go_on, AtHand* at_hand) {
+                  const std::function<bool()>& may_go_on, SavedTimings* saved) {
   index.repair();
   const ForgivingArchive log(archive);
   std::vector<EpochRange> skipped;
@@ -157,8 +162,8 @@ bool update_index(Index& index, const std::shared_ptr<const Network>& network, c
   log.throw_any_failure();  // Without the gaps, an orphan would pass for an epoch of the line.
   index.set_skipped(std::move(skipped));
   if (!add_verdicts(index, log, end, may_go_on)) return false;
-  AtHand nothing;
-  Examiner examiner(index, network, log, at_hand == nullptr ? nothing : *at_hand);
+  SavedTimings none;
+  Examiner examiner(index, network, log, saved == nullptr ? none : *saved);
   const std::set<Epoch> examined = index.examined_by_this_version(end);
   for (std::vector<EpochNote> notes = index.notes({{}, end}); !notes.empty(); notes.pop_back()) {
     if (!notes.back().complete || examined.contains(notes.back().epoch)) continue;

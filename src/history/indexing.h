@@ -3,17 +3,14 @@
 #pragma once
 
 #include "history/index.h"
+#include "history/saved_timings.h"
 
 namespace driftway::history {
 
 Timings timings_of(const Context& context, const Body& body);  // As measurements_of, which says what it needs.
 
-// Alarms compare two epochs' timings, each of which takes a schedule to be drawn. A caller can keep these to spare
-// both.
-struct AtHand {
-  std::map<Epoch, std::shared_ptr<const Timings>> newest_timings;
-  std::shared_ptr<const Context> context;  // Of any epoch. It is let go once it has served.
-};
+// For a caller that still has the context of an epoch that has just been sealed. It spares drawing that again.
+void save_timings(const Context& sealed, const Archive& archive, SavedTimings& saved);
 
 class LogUnreadable : public Error {
  public:
@@ -25,6 +22,6 @@ class LogUnreadable : public Error {
 // If a part of the archive cannot be read, it does all the rest and then throws LogUnreadable.
 bool update_index(
     Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
-    const std::function<bool()>& may_go_on = [] { return true; }, AtHand* at_hand = nullptr);
+    const std::function<bool()>& may_go_on = [] { return true; }, SavedTimings* saved = nullptr);
 
 }  // namespace driftway::history

@@ -26,31 +26,49 @@ struct Drift {
   auto operator<=>(const Drift&) const = default;
 };
 
-// By relay: its pairs with other countries that both epochs timed. Only the partner's word counts.
-std::vector<std::vector<Drift>> drifts_of(const Roll& roll, const Timings& timings, const Roll& last_roll,
-                                          const Timings& last_timings) {
-  std::vector<std::optional<RelayIndex>> last_places = places_in(last_roll, roll);
-  for (std::size_t row = 0; std::optional<RelayIndex> & place : last_places) {
-    if (place && last_roll[place->value].mark.claim != roll[row].mark.claim) place.reset();
-    ++row;
-  }
-  std::vector<std::vector<Drift>> drifts(roll.size());
-  for (RelayIndex partner; partner.value < roll.size(); ++partner.value) {
-    const std::optional<RelayIndex> last_partner = last_places[partner.value];
-    if (!last_partner) continue;
-    const Country country = roll[partner.value].mark.claim.country;
-    for (auto entry = timings.schedule.first[partner.value];
-         const RelayIndex relay : timings.schedule.partners_of(partner)) {
-      const RoundTrip now = timings.measurements[entry++];
-      const std::optional<RelayIndex> last_relay = last_places[relay.value];
-      if (!now.answered() || !last_relay || roll[relay.value].mark.claim.country == country) continue;
-      const std::optional<std::uint32_t> last_entry = entry_of(last_timings.schedule, *last_partner, *last_relay);
-      const RoundTrip before = last_entry ? last_timings.measurements[*last_entry] : RoundTrip{};
-      if (before.answered()) drifts[relay.value].push_back({country, now.time() - before.time(), partner});
+// A relay's pairs with other countries that both epochs timed. Only the partner's word counts.
+class Drifts {
+ public:
+  Drifts(const Roll& roll, const Timings& timings, const Roll& last_roll, const Timings& last_timings)
+      : schedule_(timings.schedule),
+        last_schedule_(last_timings.schedule),
+        heard_(incoming(schedule_, timings.measurements)),
+        last_heard_(incoming(last_schedule_, last_timings.measurements)),
+        last_places_(places_in(last_roll, roll)) {
+    for (std::size_t row = 0; std::optional<RelayIndex> & place : last_places_) {
+      const Claim& claim = roll[row++].mark.claim;
+      if (place && last_roll[place->value].mark.claim != claim) place.reset();
+      countries_.push_back(claim.country);
     }
   }
-  return drifts;
-}
+
+  std::vector<Drift> of(RelayIndex relay) const {
+    const std::optional<RelayIndex> last_relay = last_places_[relay.value];
+    if (!last_relay) return {};
+    const std::span last_partners = last_schedule_.partners_of(*last_relay);
+    const std::span before = last_schedule_.part_of(last_heard_, *last_relay);
+    std::vector<Drift> drifts;
+    std::size_t column = 0;  // Both rolls ascend by id, so both lists of partners are in one order.
+    for (auto entry = schedule_.first[relay.value]; const RelayIndex partner : schedule_.partners_of(relay)) {
+      const RoundTrip now = heard_[entry++];
+      const Country country = countries_[partner.value];
+      const std::optional<RelayIndex> last_partner = last_places_[partner.value];
+      if (!now.answered() || !last_partner || country == countries_[relay.value]) continue;
+      while (column < last_partners.size() && last_partners[column] < *last_partner) ++column;
+      if (column < last_partners.size() && last_partners[column] == *last_partner && before[column].answered())
+        drifts.push_back({country, now.time() - before[column].time(), partner});
+    }
+    return drifts;
+  }
+
+ private:
+  const Schedule& schedule_;
+  const Schedule& last_schedule_;
+  Measurements heard_;
+  Measurements last_heard_;
+  std::vector<std::optional<RelayIndex>> last_places_;
+  std::vector<Country> countries_;
+};
 
 // Ascending. A country counts once, by its middle pair, so that one crowded place cannot speak for the world.
 std::vector<Microseconds> by_country(std::vector<Drift> drifts) {
@@ -113,19 +131,20 @@ Showing beat_light(const Roll& roll, const Timings& timings) {
 }
 
 Showing have_shifted(const Roll& roll, const Timings& timings, const Roll& last_roll, const Timings& last_timings) {
-  std::vector<std::vector<Drift>> drifts = drifts_of(roll, timings, last_roll, last_timings);
+  const Drifts drifts(roll, timings, last_roll, last_timings);
   // A pair drifts when either end does, so a relay is measured only against partners that have kept still.
   std::vector<bool> is_restless(roll.size());
-  for (std::size_t relay = 0; relay < roll.size(); ++relay) {
-    const std::vector<Microseconds> middles = by_country(drifts[relay]);
+  for (std::uint32_t relay = 0; relay < roll.size(); ++relay) {
+    const std::vector<Microseconds> middles = by_country(drifts.of({relay}));
     is_restless[relay] =
         is_uneven(middles) || (!middles.empty() && abs(middles[middles.size() / 2]) >= kLeastSpread / 2);
   }
   Showing shifted{std::vector<bool>(roll.size()), is_restless};
-  for (std::size_t relay = 0; relay < roll.size(); ++relay) {
+  for (std::uint32_t relay = 0; relay < roll.size(); ++relay) {
     if (!is_restless[relay]) continue;
-    std::erase_if(drifts[relay], [&](const Drift& drift) { return is_restless[drift.partner.value]; });
-    shifted.plainly[relay] = is_uneven(by_country(std::move(drifts[relay])));
+    std::vector<Drift> own = drifts.of({relay});
+    std::erase_if(own, [&](const Drift& drift) { return is_restless[drift.partner.value]; });
+    shifted.plainly[relay] = is_uneven(by_country(std::move(own)));
   }
   return shifted;
 }

@@ -18,4 +18,12 @@ struct Spell {
   Before before = Before::kNotKept;
 };
 
+struct PastFinding {
+  Epoch epoch;
+  Status status{};
+  Reason reason{};
+  std::uint8_t score_percent = 0;
+  Basis basis{};
+};
+
 }  // namespace driftway

@@ -21,12 +21,17 @@ struct Auditee {
   bool is_unlisted = false;
 };
 
+using Explain = std::function<Explainer(const AuditParameters& parameters, std::span<const Auditee> auditees,
+                                        const Draw& draw, const Measurements& measurements, Epoch epoch)>;
+
 // Each list is by relay, and counts only if the epoch is complete.
 struct Assessment {
   bool complete = false;  // False if there were too few measurements to judge by.
   std::vector<Finding> findings;
   std::vector<KeptStanding> standings;  // For the next epoch.
   std::vector<Families> vouched;        // The addresses on which its claim is verified.
+  // May be empty. For the same inputs it is Rules::explain, less the findings, and far quicker.
+  Explain explain_again;
 };
 
 // Version 4 in that form. Standing that an older rule left is carried over when it is first read, so it may wait

@@ -1,5 +1,7 @@
 #include "log/context.h"
 
+#include "log/archive.h"
+
 #include "log/rule_failure.h"
 
 namespace driftway {
@@ -80,6 +82,13 @@ std::optional<RelayIndex> Context::relay_with(const PublicKey& key) const {
   const auto key_of = [this](RelayIndex relay) -> auto& { return state.roster[relay.value].entry.key; };
   const auto found = std::ranges::lower_bound(by_key, key, {}, key_of);
   return found != by_key.end() && key_of(*found) == key ? std::optional(*found) : std::nullopt;
+}
+
+std::shared_ptr<const State> state_of(Epoch epoch, const Archive& archive,
+                                      const std::shared_ptr<const Context>& at_hand) {
+  if (at_hand && at_hand->epoch() == epoch) return {at_hand, &at_hand->state};
+  std::optional<State> stored = archive.load<State>(Table::kState, epoch);
+  return stored ? std::make_shared<const State>(std::move(*stored)) : nullptr;
 }
 
 std::optional<Committee> committee_for_new_rules(const Network& network, const State& state) {

@@ -64,6 +64,12 @@ struct Context {
   std::vector<RelayIndex> by_key;
 };
 
+class Archive;
+
+// The context's own if it is of that epoch, which spares decoding it. Null if it is not, and the archive lacks it.
+std::shared_ptr<const State> state_of(Epoch epoch, const Archive& archive,
+                                      const std::shared_ptr<const Context>& at_hand);
+
 // The next epoch's committee: this one, unless the epoch ends a term. Meaningless if the rules are not known.
 Committee next_committee_of(const Network& network, const State& state);
 

@@ -16,7 +16,7 @@ namespace driftway {
 struct Rules {
   std::function<decltype(draw_partners)> draw_schedule;
   std::function<decltype(assess)> judge;
-  std::function<decltype(explain_assessment)> explain;  // May be empty: no verdict depends on it.
+  Explain explain;  // May be empty: no verdict depends on it.
   decltype(&driftway::draw_committee) draw_committee = driftway::draw_committee;  // Up to version 4.
   bool draws_for_new_rules = true;  // They then start only with a term, and draw_committee_that_knows seats it.
   ChangeRules changes{};

@@ -59,6 +59,16 @@ Draw in_common_form(rule5::Draw drawn) {
   return common;
 }
 
+Explain explain_by(const rule5::Weights& weights, std::shared_ptr<const rule5::Notes> notes) {
+  return [&weights, notes = std::move(notes)](const AuditParameters& parameters, std::span<const Auditee> auditees,
+                                              const Draw& drawn, const Measurements& measurements, Epoch epoch) {
+    std::vector<rule5::Subject> subjects = rule5::subjects_of(auditees);
+    rule5::Draw own = rule5::draw_of(drawn, subjects);
+    return rule5::explain(parameters.model, weights, std::move(subjects), std::move(own), measurements, epoch,
+                          notes.get());
+  };
+}
+
 }  // namespace
 
 std::vector<rule5::Subject> rule5::subjects_of(std::span<const Auditee> auditees) {
@@ -118,17 +128,13 @@ Rules fifth_rules(const rule5::Weights& weights, const Digest& name) {
                 rule5::judge(parameters.model, weights, subjects, rule5::draw_of(drawn, subjects), measurements, epoch);
             Assessment assessment{judgement.complete, std::move(judgement.findings), {}, std::move(judgement.vouched)};
             const std::uint32_t hearing = last_hearing(auditees) + 1;
+            assessment.standings.reserve(subjects.size());
             for (const rule5::Standing& standing : judgement.standings)
               assessment.standings.push_back(kept_after(hearing, standing));
+            assessment.explain_again = explain_by(weights, std::move(judgement.notes));
             return assessment;
           },
-      .explain =
-          [&weights](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& drawn,
-                     const Measurements& measurements, Epoch epoch) {
-            std::vector<rule5::Subject> subjects = rule5::subjects_of(auditees);
-            rule5::Draw own = rule5::draw_of(drawn, subjects);
-            return rule5::explain(parameters.model, weights, std::move(subjects), std::move(own), measurements, epoch);
-          },
+      .explain = explain_by(weights, nullptr),
       .ignores_replaced_relays = true,
       .weights = name};
 }

@@ -69,8 +69,8 @@ bool HealthMonitor::update(const NodeView& view) {
   const std::vector<RelayHealth> before = relays();
   std::vector<RelayHealth> after = before;
   try {
-    const std::array at_hand{std::exchange(assessed_context_, view.context.lock()), view.context.lock()};
-    assess(after, archive_, view.epoch, view.last_complete, most_changes_, at_hand);
+    const std::shared_ptr<const Context> last = std::exchange(assessed_context_, view.context.lock());
+    assess(after, archive_, view.epoch, view.last_complete, most_changes_, assessed_context_, last);
   } catch (const std::exception& cause) {
     if (std::exchange(failure_, cause.what()) != cause.what()) {
       spdlog::warn("cannot tell whether this node's relays are verified: {}", failure_);

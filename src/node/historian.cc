@@ -31,6 +31,7 @@ Historian::Historian(const std::filesystem::path& data_folder, std::shared_ptr<c
       archive_(archive),
       view_(std::move(view)),
       index_(std::make_shared<history::Index>(open_index_file(history_file(data_folder, network_->id)))),
+      timings_(data_folder),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void Historian::run(const std::stop_token& stop) {
@@ -43,7 +44,7 @@ void Historian::run(const std::stop_token& stop) {
 
   Epoch end;
   std::chrono::nanoseconds rested_for = thread_cpu_time();
-  history::AtHand at_hand;
+  std::shared_ptr<const Context> context;  // Of the epoch `end`.
   std::unique_lock turn(large_chore, std::defer_lock);
   const auto may_go_on = [&] {
     turn.unlock();
@@ -57,7 +58,7 @@ void Historian::run(const std::stop_token& stop) {
   while (rest(stop, kBetweenLooks)) {
     if (end_of_log() == end) {
       const std::shared_ptr<const NodeView> view = view_();
-      at_hand.context = view->epoch == end ? view->context.lock() : nullptr;
+      context = view->epoch == end ? view->context.lock() : nullptr;
     }
     try {
       if (end_of_log() == end && steady_clock::now() < sweep_at) {
@@ -65,10 +66,11 @@ void Historian::run(const std::stop_token& stop) {
         continue;
       }
       const std::lock_guard working(turn);
+      if (context && end_of_log() != end) save_timings(*std::exchange(context, {}), archive_, timings_);
       end = end_of_log();
       sweep_at = steady_clock::now() + kBetweenSweeps;
       rested_for = thread_cpu_time();
-      update_index(*index_, network_, archive_, end, may_go_on, &at_hand);
+      update_index(*index_, network_, archive_, end, may_go_on, &timings_);
     } catch (const history::LogUnreadable& cause) {
       spdlog::warn("the history lacks an epoch: {}", cause.what());
     } catch (const std::exception& cause) {

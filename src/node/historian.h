@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "history/index.h"
+#include "history/saved_timings.h"
 #include "protocol/view.h"
 
 namespace driftway {
@@ -28,6 +29,7 @@ class Historian {
   const Archive& archive_;
   ViewSource view_;
   std::shared_ptr<history::Index> index_;
+  history::SavedTimings timings_;
   std::jthread thread_;
 };
 

@@ -32,13 +32,14 @@ std::uint8_t percent_of(std::int16_t log_odds) {
 class Transcript {
  public:
   Transcript(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, Draw drawn,
-             const Measurements& measurements, Epoch epoch)
+             const Measurements& measurements, Epoch epoch, const Notes* notes)
       : subjects_(std::move(subjects)),
         draw_(std::move(drawn)),
         evidence_(model, subjects_, draw_, measurements),
-        hearing_(evidence_, weights),
-        admission_(evidence_),
-        findings_(findings_of(model, hearing_)),
+        admission_(notes == nullptr ? Proof(evidence_) : Proof(evidence_, notes->footings)),
+        hearing_(notes == nullptr ? Hearing(evidence_, admission_, weights)
+                                  : Hearing(evidence_, admission_, notes->opinions)),
+        findings_(notes == nullptr ? findings_of(model, hearing_) : std::vector<Finding>()),
         parties_(draw_.towns.size()),
         epoch_(epoch) {
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
@@ -53,9 +54,12 @@ class Transcript {
   }
 
   Explanation explain(std::uint32_t relay) const {
-    Explanation seen{.finding = findings_[relay], .witness = hearing_.records[relay].witness};
-    const bool is_verified = seen.finding.status == Status::kVerified;
-    seen.finding.since = with_finding(hearing_.reputes[relay], is_verified, epoch_).verified_since;
+    Explanation seen{.witness = hearing_.records[relay].witness};
+    if (!findings_.empty()) {
+      seen.finding = findings_[relay];
+      const bool is_verified = seen.finding.status == Status::kVerified;
+      seen.finding.since = with_finding(hearing_.reputes[relay], is_verified, epoch_).verified_since;
+    }
     for (const Timing timing : evidence_.timings_of(relay)) seen.ballots.push_back(ballot_of(relay, timing));
 
     if (evidence_.bar(relay) == Reason::kTooFewWitnesses && subjects_[relay].families == kIpv6)
@@ -165,8 +169,8 @@ class Transcript {
   const std::vector<Subject> subjects_;
   const Draw draw_;
   const Evidence evidence_;
-  const Hearing hearing_;
   const Proof admission_;  // With every witness believed.
+  const Hearing hearing_;
   const std::vector<Finding> findings_;
   std::vector<Parties> parties_;  // By town.
   Epoch epoch_;
@@ -175,10 +179,10 @@ class Transcript {
 }  // namespace
 
 Explainer explain(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, Draw drawn,
-                  const Measurements& measurements, Epoch epoch) {
+                  const Measurements& measurements, Epoch epoch, const Notes* notes) {
   if (!is_complete(drawn.schedule, measurements, subjects)) throw Error("epoch {} is incomplete", epoch.value);
-  const auto transcript =
-      std::make_shared<const Transcript>(model, weights, std::move(subjects), std::move(drawn), measurements, epoch);
+  const auto transcript = std::make_shared<const Transcript>(model, weights, std::move(subjects), std::move(drawn),
+                                                             measurements, epoch, notes);
   Explainer explainer = [transcript](RelayIndex relay) { return transcript->explain(relay.value); };
   explainer.groups = transcript->whole_groups();
   return explainer;

@@ -45,18 +45,28 @@ Repute next_repute(const Hearing& hearing, std::uint32_t relay) {
   return repute;
 }
 
+void hear_the_believed(Hearing& hearing) {
+  const Evidence& evidence = hearing.evidence;
+  hearing.proof = hearing.proof.believing(map_indices(evidence.size(), [&](std::uint32_t relay) -> std::uint8_t {
+    const Repute& repute = evidence.subjects[relay].standing.repute;
+    return repute.trusted && repute.debt <= kMostDebt && hearing.is_believed(relay);
+  }));
+  hearing.reputes = map_indices(evidence.size(), [&](std::uint32_t relay) { return next_repute(hearing, relay); });
+}
+
 }  // namespace
 
-Hearing::Hearing(const Evidence& heard, const Weights& weights)
+Hearing::Hearing(const Evidence& heard, Proof admission, const Weights& weights)
     : evidence(heard),
-      proof(heard),
+      proof(std::move(admission)),
       records(proof.next_records()),
       opinions(opinions_of(weights, heard.subjects, heard.draw.schedule, inputs_of(heard, proof, records))) {
-  proof = proof.believing(map_indices(evidence.size(), [&](std::uint32_t relay) -> std::uint8_t {
-    const Repute& repute = evidence.subjects[relay].standing.repute;
-    return repute.trusted && repute.debt <= kMostDebt && is_believed(relay);
-  }));
-  reputes = map_indices(evidence.size(), [&](std::uint32_t relay) { return next_repute(*this, relay); });
+  hear_the_believed(*this);
+}
+
+Hearing::Hearing(const Evidence& heard, Proof admission, std::vector<Opinion> noted)
+    : evidence(heard), proof(std::move(admission)), records(proof.next_records()), opinions(std::move(noted)) {
+  hear_the_believed(*this);
 }
 
 Repute with_finding(Repute repute, bool is_verified, Epoch epoch) {

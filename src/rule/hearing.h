@@ -6,9 +6,20 @@
 
 namespace driftway::rule5 {
 
+// By relay, the little that takes most of a hearing's time to find.
+struct Notes {
+  std::vector<Footing> footings;
+  std::vector<Opinion> opinions;
+};
+
 // All that decides an epoch, for the findings and for explanations. `evidence` must outlive it.
 struct Hearing {
-  Hearing(const Evidence& heard, const Weights& weights);
+  Hearing(const Evidence& heard, const Weights& weights) : Hearing(heard, Proof(heard), weights) {}
+  // `admission` believes every witness.
+  Hearing(const Evidence& heard, Proof admission, const Weights& weights);
+  Hearing(const Evidence& heard, Proof admission, std::vector<Opinion> noted);  // By an earlier one.
+
+  Notes notes() const { return {{proof.footings().begin(), proof.footings().end()}, opinions}; }
 
   bool is_believed(std::uint32_t relay) const { return opinions[relay][0] > 0; }
   bool is_proved(std::uint32_t relay) const { return records[relay].proof_left > 0 && reputes[relay].proof_left > 0; }

@@ -45,9 +45,9 @@ std::uint8_t proof_left_after(std::uint8_t left, bool is_proved, const Footing& 
   return left == 0 || footing.is_contested() || is_too_slow ? 0 : left - 1;
 }
 
-Proof::Proof(const Evidence& evidence)
+Proof::Proof(const Evidence& evidence, std::vector<Footing> footings)
     : evidence_(&evidence),
-      footings_(footings_of(evidence)),
+      footings_(std::move(footings)),
       witnesses_(count_witnesses(evidence, [](std::uint32_t /*relay*/) { return true; })) {
   for (const Subject& subject : evidence.subjects)
     slack_km_.push_back(slack_of(subject.standing.record.anchor, subject.claim.position));

@@ -27,7 +27,8 @@ std::uint8_t proof_left_after(std::uint8_t left, bool is_proved, const Footing& 
 class Proof {
  public:
   // Believes every witness. `evidence` must outlive it.
-  explicit Proof(const Evidence& evidence);
+  explicit Proof(const Evidence& evidence) : Proof(evidence, footings_of(evidence)) {}
+  Proof(const Evidence& evidence, std::vector<Footing> footings);
   Proof believing(std::span<const std::uint8_t> believed) const;  // By relay.
 
   std::span<const Footing> footings() const { return footings_; }

@@ -43,6 +43,7 @@ Judgement judge(const LatencyModel& model, const Weights& weights, std::span<con
     finding.since = standing.repute.verified_since;
     judgement.vouched.push_back(is_verified ? standing.repute.proved_on : 0);
   }
+  judgement.notes = std::make_shared<const Notes>(hearing.notes());
   return judgement;
 }
 

@@ -10,15 +10,20 @@
 //   findings.h  the verdict's fields
 #pragma once
 
+#include <memory>
+
 #include "rule/hearing.h"
 
 namespace driftway::rule5 {
 
+struct Notes;
+
 struct Judgement {
-  bool complete = false;            // False if too few relays were measured to judge by.
-  std::vector<Finding> findings;    // By relay. Empty if not complete, as is the next.
-  std::vector<Families> vouched;    // The addresses on which its claim is verified.
-  std::vector<Standing> standings;  // For the next epoch. Unchanged if not complete.
+  bool complete = false;               // False if too few relays were measured to judge by.
+  std::vector<Finding> findings;       // By relay. Empty if not complete, as is the next.
+  std::vector<Families> vouched;       // The addresses on which its claim is verified.
+  std::vector<Standing> standings;     // For the next epoch. Unchanged if not complete.
+  std::shared_ptr<const Notes> notes;  // For explain(). Null if not complete.
 };
 
 // Whether over half of the relays that are expected report answers from a quarter of their partners. Without

@@ -80,12 +80,14 @@ JudgedPart drawn_part_of(std::span<const Auditee> hosts, const Schedule& mesh, c
   }
   const auto size = static_cast<std::uint32_t>(part.rows.size());
   Schedule among{{0}};
+  std::vector<RelayIndex> partners;
   for (const std::uint32_t row : part.rows) {
     for (const RelayIndex partner : mesh.partners_of({row})) {
-      if (const std::optional<RelayIndex> place = places[partner.value]) among.partners.push_back(*place);
+      if (const std::optional<RelayIndex> place = places[partner.value]) partners.push_back(*place);
     }
-    among.first.push_back(among.partners.size());
+    among.first.push_back(partners.size());
   }
+  among.partners = SharedList(std::move(partners));
 
   Thinning thinning(among, part.subjects);
   std::vector<std::size_t> granted(hosts.size());

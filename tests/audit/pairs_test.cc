@@ -14,7 +14,7 @@ namespace {
 TEST(Pairs, OrderAndRepeatsMakeNoDifference) {
   const Schedule schedule = schedule_of(4, std::array<Pair, 5>{{{2, 0}, {1, 1}, {0, 2}, {0, 1}, {2, 0}}});
   EXPECT_EQ(schedule.first, (std::vector<std::uint32_t>{0, 2, 3, 4, 4}));
-  EXPECT_EQ(schedule.partners, (std::vector<RelayIndex>{{1}, {2}, {0}, {0}}));
+  EXPECT_EQ(schedule.partners, SharedList<RelayIndex>({{1}, {2}, {0}, {0}}));
   EXPECT_EQ(entry_of(schedule, {2}, {0}), 3);
   EXPECT_FALSE(entry_of(schedule, {1}, {2}));
   EXPECT_EQ(incoming(schedule, {{1}, {2}, {10}, {20}}), (Measurements{{10}, {20}, {1}, {2}}));

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "api/explanation_json.h"
 #include "api/memory_limit.h"
 #include "explain/epoch_accounts.h"
 #include "explain/words.h"
@@ -87,7 +88,12 @@ class ExplainTest : public ::testing::Test {
   std::uint32_t passed_over = kRelays;  // Nobody asks it.
   SetClock clock;
   NodeView view;
-  ApiSources sources{chain.network, chain.archive, clock, [this] { return std::make_shared<const NodeView>(view); }};
+  std::shared_ptr<history::Index> index = std::make_shared<history::Index>();
+  ApiSources sources{.network = chain.network,
+                     .archive = chain.archive,
+                     .clock = clock,
+                     .view = [this] { return std::make_shared<const NodeView>(view); },
+                     .history = index};
   Api local{sources, Audience::kLocal};
 };
 
@@ -452,6 +458,7 @@ TEST_F(ExplainTest, TheHistoryHasTheKeptEpochsUpToTheOneAskedFor) {
   close();
   close();
   chain.archive.values.erase({Table::kVerdict, {2}});
+  update_index(*index, chain.network, chain.archive, view.epoch);
   const auto epochs = [&](const std::string& epoch) {
     std::vector<int> found;
     for (const Json explanation = explain(kHostileId, epoch); const Json& past : explanation["history"])
@@ -463,10 +470,10 @@ TEST_F(ExplainTest, TheHistoryHasTheKeptEpochsUpToTheOneAskedFor) {
 }
 
 TEST_F(ExplainTest, SinceWhenReachesBeyondTheHistory) {
-  while (view.epoch <= Epoch{EpochAccounts::kHistoryEpochs + 4}) close();
+  while (view.epoch <= Epoch{kExplainedEpochs + 4}) close();
   const std::string target = path(explain(kMisplaced)["id"]);
   const auto with_a_new_history = [&] {
-    const auto index = std::make_shared<history::Index>();
+    index = std::make_shared<history::Index>();
     update_index(*index, chain.network, chain.archive, view.epoch);
     sources.history = index;
     return Api(sources, Audience::kLocal).answer({.target = target});
@@ -481,10 +488,11 @@ TEST_F(ExplainTest, SinceWhenReachesBeyondTheHistory) {
   EXPECT_THAT(*partial.body, HasSubstr("rejected since epoch 3 or earlier: this node does not keep"));
 }
 
-TEST_F(ExplainTest, TheFirstExplanationReadsNoVerdictBeyondThoseThatItLists) {
-  while (view.epoch <= Epoch{EpochAccounts::kHistoryEpochs + 4}) close();
-  for (Epoch old{1}; old <= Epoch{4}; old = old + 1) chain.archive.values[{Table::kVerdict, old}] = {};  // Unreadable.
-  EXPECT_EQ(explain(kMisplaced)["history"].size(), EpochAccounts::kHistoryEpochs);
+TEST_F(ExplainTest, AnExplanationReadsNoVerdictButItsOwn) {
+  while (view.epoch <= Epoch{kExplainedEpochs + 4}) close();
+  update_index(*index, chain.network, chain.archive, view.epoch);
+  for (Epoch old{1}; old < view.last_complete; old = old + 1) chain.archive.values[{Table::kVerdict, old}] = {};
+  EXPECT_EQ(explain(kMisplaced)["history"].size(), kExplainedEpochs);
 }
 
 TEST_F(ExplainTest, ARelayIsFoundByItsAddress) {

@@ -61,7 +61,7 @@ class Cities {
     const Epoch epoch = chain_.context->epoch();
     chain_.close(body);
     accounts_.emplace(chain_.network, state, body, chain_.archive.load<Verdict>(Table::kVerdict, epoch).value(),
-                      chain_.archive);
+                      nullptr);
   }
 
   std::string words_on(std::uint32_t relay) const {

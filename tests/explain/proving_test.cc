@@ -25,12 +25,21 @@ class Explained {
       relays_.push_back({.id = fmt::format("r{}", relay), .claim = subjects_[relay].claim});
       reported_.add(relay);
     }
+    // Every case here must come out the same from the judging's notes.
+    const Explainer again =
+        rule5::explain(toy.model, weights, subjects_, toy.drawn, toy.reports, toy.epoch,
+                       rule5::judge(toy.model, weights, subjects_, toy.drawn, toy.reports, toy.epoch).notes.get());
+    for (std::uint32_t relay = 0; relay < subjects_.size(); relay += 7) {
+      Explanation seen = again({relay});
+      seen.finding = explainer({relay}).finding;
+      EXPECT_EQ(evidence_json(account(relay, seen), toy.model), json(relay));
+    }
   }
 
-  Account account(std::uint32_t relay) const {
-    return account_in({{5}, toy_.model, relays_, toy_.drawn.schedule, toy_.reports, reported_}, {relay},
-                      explainer({relay}));
+  Account account(std::uint32_t relay, const Explanation& seen) const {
+    return account_in({{5}, toy_.model, relays_, toy_.drawn.schedule, toy_.reports, reported_}, {relay}, seen);
   }
+  Account account(std::uint32_t relay) const { return account(relay, explainer({relay})); }
   Step step(std::uint32_t relay) const { return explainer({relay}).proving.value().step; }
   std::string summary(std::uint32_t relay) const {
     return fmt::to_string(fmt::join(words_for(account(relay)).summary, "\n"));

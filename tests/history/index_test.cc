@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "audit/pairs.h"
 #include "base/random.h"
 #include "files/whole_file.h"
 #include "store/index_file.h"
@@ -14,6 +15,8 @@ namespace {
 
 using namespace history;  // NOLINT(google-build-using-namespace)
 using enum Spell::Before;
+
+Roll roll_in(const Index& index, Epoch epoch) { return index.rolls(std::array{epoch}).front(); }
 
 std::pair<std::uint32_t, Spell::Before> last_spell(const std::string& letters) {
   const MadeUpLog log({{"ada", letters}});
@@ -48,6 +51,50 @@ TEST(Index, ReadsEachVerdictOnceOutlivesItAndTakesInOneThatComesLate) {
   EXPECT_EQ(log.verdicts_read, 203);
 }
 
+// So many relays come and go that each shares its shelf with others in ever other ways.
+TEST(Index, GivesEachRelayItsOwnScoresAndAddsThemToAFileThatLacksThem) {
+  Random random(Digest{}, "letters");
+  MadeUpLog::Letters letters;
+  for (int relay = 0; relay < 300; ++relay) {
+    std::string& own = letters[std::to_string(relay)] = std::string(kVolumeEpochs - 5, relay == 0 ? '?' : 'v');
+    while (own.size() < kVolumeEpochs + 5) own += "vr-"[random.below(3)];
+  }
+  const MadeUpLog log(letters);
+  auto store = std::make_unique<MemoryArchive>();
+  auto& values = store->values;
+  Index index(std::move(store));
+  log.update(index);
+  for (int round = 0; round < 2; ++round) {
+    for (const auto& [id, own] : letters) {
+      const std::vector<PastFinding> found = index.findings(id, {{kVolumeEpochs - 4}, log.end()});
+      ASSERT_EQ(std::ssize(found), 10 - std::ranges::count(own, '-'));
+      for (const PastFinding& past : found) ASSERT_EQ(past.score_percent, MadeUpLog::score_of(id, past.epoch));
+    }
+    std::erase_if(values, [](const auto& each) { return each.first.slot >> 15 == 1; });  // As release 0.4.0 left it.
+    ASSERT_TRUE(index.findings("0", {{1}, log.end()}).empty());
+    log.update(index);
+  }
+}
+
+TEST(SavedTimings, GiveBackTheNewestTwoAndLeaveNoFile) {
+  const Scratch folder;
+  SavedTimings saved(folder / "");
+  const Schedule schedule = schedule_of(3, std::vector<Pair>{{0, 1}, {0, 2}});
+  for (const std::uint16_t epoch : {5, 7, 6, 4})
+    saved.keep({epoch}, {schedule, Measurements(4, {epoch}), {{1}, {2}, {3}}});
+  EXPECT_FALSE(saved.read({4}) || saved.read({5}));
+  for (const std::uint16_t epoch : {6, 7, 6}) {
+    const Timings timings = saved.read({epoch}).value();
+    EXPECT_EQ(encode(timings.schedule, timings.measurements, timings.entered.back()),
+              encode(schedule, Measurements(4, {epoch}), Epoch{3}));
+  }
+  EXPECT_TRUE(std::filesystem::is_empty(folder / ""));
+
+  SavedTimings nowhere(folder / "missing");
+  nowhere.keep({1}, {schedule, Measurements(4)});
+  EXPECT_FALSE(nowhere.read({1}));
+}
+
 TEST(Index, LacksOnlyTheEpochThatIsDamagedInTheLog) {
   const MadeUpLog log(MadeUpLog::Letters{{"ada", "vv!vv"}});
   Index index;
@@ -73,7 +120,7 @@ TEST(Index, GivesBackEveryVerdictWhateverTheOrderAndTheInterruptions) {
 
   const std::vector<Tally> tallies = index.tallies({Country{{'I', 'S'}}}, index.notes({{}, whole.end()}));
   for (Epoch epoch{1}; epoch < whole.end(); epoch = epoch + 1) {
-    ASSERT_EQ(index.roll(epoch), roll_of(whole.verdict(epoch))) << epoch.value;
+    ASSERT_EQ(roll_in(index, epoch), roll_of(whole.verdict(epoch))) << epoch.value;
     const auto movers = static_cast<std::uint32_t>(
         std::ranges::count(letters, 'm', [&](const auto& relay) { return relay.second[epoch.value - 1]; }));
     ASSERT_EQ(tallies.at(epoch.value - 1), (Tally{movers, movers})) << epoch.value;
@@ -117,17 +164,17 @@ TEST(IndexFile, IsKeptOverARestartAndMadeAnewIfAnyPartIsDamaged) {
       Index index(open_index_file(file));
       log.update(index);
     }
-    EXPECT_EQ(Index(open_index_file(file)).roll({3}), expected);
+    EXPECT_EQ(roll_in(Index(open_index_file(file)), {3}), expected);
 
     std::string bytes = read_file(file);
     bytes.at(bytes.find(part)) ^= 1;
     write_file_atomically(file, bytes);
     Index index(open_index_file(file));
-    EXPECT_THROW(index.roll({3}), Error) << part;
+    EXPECT_THROW(roll_in(index, {3}), Error) << part;
     EXPECT_THROW(log.update(index), Error);
     EXPECT_TRUE(exists(folder / "history.damaged"));
     log.update(index);
-    EXPECT_EQ(index.roll({3}), expected);
+    EXPECT_EQ(roll_in(index, {3}), expected);
   }
 }
 
@@ -174,10 +221,10 @@ TEST(IndexFile, LosesOnlyTheVolumeThatIsDamaged) {
   bytes.at(bytes.find("newcomer")) ^= 1;
   write_file_atomically(folder / "history", bytes);
   Index index(open_index_file(folder / "history"));
-  EXPECT_THROW(index.roll({kVolumeEpochs}), Error);
+  EXPECT_THROW(roll_in(index, {kVolumeEpochs}), Error);
   EXPECT_THROW(index.repair(), Error);
   EXPECT_EQ(index.notes({{}, {2 * kVolumeEpochs}}).size(), volume.size());
-  EXPECT_EQ(index.roll({1}).size(), 1);
+  EXPECT_EQ(roll_in(index, {1}).size(), 1);
 }
 
 }  // namespace

@@ -16,6 +16,10 @@ struct MadeUpLog final : Archive {
   Epoch end() const { return {static_cast<std::uint32_t>(letters.begin()->second.size() + 1)}; }
   char first_letter(Epoch epoch) const { return letters.begin()->second.at(epoch.value - 1); }
 
+  static std::uint8_t score_of(const std::string& id, Epoch epoch) {
+    return (std::hash<std::string>()(id) + epoch.value) % 101;
+  }
+
   Verdict verdict(Epoch epoch) const {
     Verdict made{.epoch = epoch,
                  .complete = first_letter(epoch) != 'i',
@@ -31,7 +35,8 @@ struct MadeUpLog final : Archive {
                           : letter == 't'              ? Basis::kOwnTown
                                                        : Basis::kOtherPlaces;
       made.relays.push_back({id, parse_addresses("192.0.2.1"), claim});
-      made.findings.push_back({.status = status_of(reason), .reason = reason, .basis = basis});
+      made.findings.push_back(
+          {.status = status_of(reason), .reason = reason, .score_percent = score_of(id, epoch), .basis = basis});
     }
     return made;
   }

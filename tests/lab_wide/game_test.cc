@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "audit/pairs.h"
 #include "base/error.h"
 #include "geo/zone_map.h"
 
@@ -25,13 +26,13 @@ struct Hour {
 Hour next_hour(Game& game) {
   Hour hour;
   std::ranges::copy_if(game.advance(), std::back_inserter(hour.roster), &Truth::listed);
+  std::vector<Pair> pairs;
   for (std::uint32_t row = 0; row < hour.roster.size(); ++row) {
-    hour.schedule.first.push_back(hour.schedule.partners.size());
-    for (std::uint32_t other = 0; other < hour.roster.size(); ++other) {
-      if (other != row && (row + other) % 8 == 0) hour.schedule.partners.push_back({other});
+    for (std::uint32_t other = 0; other < row; ++other) {
+      if ((row + other) % 8 == 0) pairs.push_back({row, other});
     }
   }
-  hour.schedule.first.push_back(hour.schedule.partners.size());
+  hour.schedule = schedule_of(hour.roster.size(), pairs);
   hour.reports = game.measure(hour.schedule);
   hour.floors = game.floors(hour.schedule);
   return hour;

@@ -49,11 +49,9 @@ CheckedExport checked_file(const std::filesystem::path& file, const std::filesys
 std::unique_ptr<const EpochAccounts> accounts_in(CheckedExport checked) {
   auto& [network, exported, outcome] = checked;
   if (!outcome.statement.complete) return nullptr;
-  MemoryArchive around;
-  around.commit(std::array{Write{{Table::kVerdict, exported.epoch}, outcome.verdict},
-                           write_of(Table::kState, exported.epoch + 1, outcome.next)});
   return std::make_unique<const EpochAccounts>(network, std::move(exported.state), std::move(exported.record.body),
-                                               decode<Verdict>(outcome.verdict), around);
+                                               decode<Verdict>(outcome.verdict),
+                                               std::make_shared<const State>(std::move(outcome.next)));
 }
 
 Json explanation_in(CheckedExport checked, const std::string& name) {
@@ -61,7 +59,6 @@ Json explanation_in(CheckedExport checked, const std::string& name) {
   const Statement statement = checked.outcome.statement;
   const auto accounts = accounts_in(std::move(checked));
   Json explanation = explanation_json(network->genesis.audit.model, statement, accounts.get(), name, {});
-  explanation["history"] = Json::array();
   explanation["history_from"] = statement.epoch;
   return explanation;
 }
