@@ -151,11 +151,14 @@ void run(const Options& options) {
 decltype(crypto_sign_verify_detached) real_verify asm("__real_crypto_sign_verify_detached");
 decltype(crypto_sign_verify_detached) trust_signature asm("__wrap_crypto_sign_verify_detached");
 decltype(dealing_is_valid) trust_dealing asm("__wrap_" CHECK_SYMBOL);
+decltype(check_reports) trust_reports asm("__wrap_" BATCH_SYMBOL);
 
 int trust_signature(const unsigned char* signature, const unsigned char* message, unsigned long long size,
                     const unsigned char* key) {
   return is_trusting ? 0 : real_verify(signature, message, size, key);
 }
+
+void trust_reports(const Context& /*context*/, const std::vector<Part>& /*all*/, const Bitmap& /*trusted*/) {}
 
 bool trust_dealing(const Context& /*context*/, const Part& /*dealing*/) { return true; }
 

@@ -2,7 +2,7 @@
 
 #include <sodium.h>
 
-#include "base/bytes.h"
+#include "log/parts.h"
 
 namespace driftway::sim {
 namespace {
@@ -27,6 +27,18 @@ decltype(crypto_sign_detached) real_sign asm("__real_crypto_sign_detached");
 decltype(crypto_sign_detached) noting_sign asm("__wrap_crypto_sign_detached");
 decltype(crypto_sign_verify_detached) real_verify asm("__real_crypto_sign_verify_detached");
 decltype(crypto_sign_verify_detached) recalling_verify asm("__wrap_crypto_sign_verify_detached");
+decltype(check_reports) real_batch asm("__real_" BATCH_SYMBOL);
+decltype(check_reports) recalling_batch asm("__wrap_" BATCH_SYMBOL);
+
+// A batch takes about half the time of checking each.
+void recalling_batch(const Context& context, const std::vector<Part>& reports, const Bitmap& trusted) {
+  if (memo == nullptr) return real_batch(context, reports, trusted);
+  const std::int64_t before = SignatureMemo::recalled;
+  for (const Part& report : reports) {
+    if (!trusted.has(report.slot)) check_part(context, Section::kReports, report);
+  }
+  if (context.has_cofactored_reports()) SignatureMemo::recalled -= (SignatureMemo::recalled - before) / 2;
+}
 
 int noting_sign(Byte* signature, Size* signature_size, const Byte* message, Size size, const Byte* secret) {
   const int result = real_sign(signature, signature_size, message, size, secret);

@@ -1,6 +1,6 @@
 // Checking signatures took two fifths of a simulation's time. While a memo exists, a signature that this thread made is
 // recognised by looking it up, with its key and message; every other goes to libsodium. The answers are the same.
-// The linker diverts the two libsodium calls here, so that the node's code knows nothing of it.
+// The linker diverts those calls here, so that the node's code knows nothing of it.
 #pragma once
 
 #include <cstdint>

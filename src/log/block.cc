@@ -87,20 +87,15 @@ void check_matched_block(const Context& context, const Block& block, const BySec
   require(body[Section::kDealings].size() == context.sharing.threshold, "the block does not have f+1 dealings");
   require(!context.has_old_form() || body[Section::kChanges].size() <= context.genesis().most_changes,
           "the block has too many changes");
-  std::vector<const Part*> unchecked_reports;
   for (const Section section : kSections) {
     require(ascends(body[section]), "the block's parts are not in the order of their slots");
     for (const Part& part : body[section]) {
-      if (trusted[section].has(part.slot)) continue;
-      if (section == Section::kReports) {
-        unchecked_reports.push_back(&part);
-        continue;
-      }
+      if (section == Section::kReports || trusted[section].has(part.slot)) continue;
       check_part(context, section, part);
       require(section != Section::kDealings || dealing_is_valid(context, part), "a dealing's proof is wrong");
     }
   }
-  check_reports(context, unchecked_reports);
+  check_reports(context, body[Section::kReports], trusted[Section::kReports]);
   const Inclusion inclusion = inclusion_of(context, body[Section::kLists]);
   require(slots_of(body[Section::kReports]) == inclusion.reports,
           "the block's reports are not those that f+1 lists name");

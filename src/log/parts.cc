@@ -96,11 +96,16 @@ void check_part(const Context& context, Section section, const Part& part) {
   }
 }
 
-void check_reports(const Context& context, std::span<const Part* const> reports) {
-  constexpr std::size_t kBatch = 128;  // More gain little, and no longer fit the cache.
+void check_reports(const Context& context, const std::vector<Part>& all, const Bitmap& trusted) {
+  constexpr std::size_t kLeastBatch = 3;  // Fewer are checked sooner one by one.
+  constexpr std::size_t kBatch = 128;     // More gain little, and no longer fit the cache.
+  std::vector<const Part*> reports;
+  for (const Part& report : all) {
+    if (!trusted.has(report.slot)) reports.push_back(&report);
+  }
   for (std::size_t first = 0; first < reports.size(); first += kBatch) {
-    const auto some = reports.subspan(first, std::min(kBatch, reports.size() - first));
-    if (context.has_cofactored_reports()) {
+    const auto some = std::span(reports).subspan(first, std::min(kBatch, reports.size() - first));
+    if (context.has_cofactored_reports() && some.size() >= kLeastBatch) {
       std::vector<SignedBytes> batch;
       for (const Part* report : some) batch.push_back(well_formed_report(context, *report));
       require(all_hold_cofactored(context.scope(Purpose::kReport), batch), "a report's signature is not its relay's");

@@ -33,8 +33,9 @@ Digest part_hash(ByteView bytes);
 // Throws Invalid unless `part` is well formed, in its own slot and signed by that slot's owner.
 // A dealing's proof, which is slow to check, is left to dealing_is_valid.
 void check_part(const Context& context, Section section, const Part& part);
-// The same for each of these, and from version 5 on in less time. It does not say which one is invalid.
-void check_reports(const Context& context, std::span<const Part* const> reports);
+// The same for each report outside the `trusted` slots, and from version 5 on in less time. It does not say which one
+// is invalid.
+void check_reports(const Context& context, const std::vector<Part>& all, const Bitmap& trusted);
 bool dealing_is_valid(const Context& context, const Part& checked_dealing);
 
 template <typename Body>

@@ -49,7 +49,7 @@ bool is_valid(const Chain& chain, const Part& report) {
   const Part before = chain.report(1);
   const Part after = chain.report(2);
   const bool alone = passes([&] { check_part(*chain.context, Section::kReports, report); });
-  EXPECT_EQ(passes([&] { check_reports(*chain.context, std::array{&before, &report, &after}); }), alone);
+  EXPECT_EQ(passes([&] { check_reports(*chain.context, {before, report, after}, {}); }), alone);
   return alone;
 }
 
@@ -98,7 +98,7 @@ TEST(Batch, ErrorsInTwoSignaturesDoNotCancel) {
   Part first = chain.report(0);
   Part second = chain.report(1);
   std::swap_ranges(first.bytes.end() - sizeof(Encoding), first.bytes.end(), second.bytes.end() - sizeof(Encoding));
-  EXPECT_THROW(check_reports(*chain.context, std::array<const Part*, 2>{&first, &second}), Invalid);
+  EXPECT_THROW(check_reports(*chain.context, {first, second, chain.report(2)}, {}), Invalid);
 }
 
 TEST(Batch, ABlockIsRefusedForItsLastReport) {

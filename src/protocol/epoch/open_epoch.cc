@@ -186,6 +186,8 @@ void OpenEpoch::offer_listed_reports(LinkId link, const Part& list) {
 void OpenEpoch::on_items(LinkId link, const Items& items) {
   const Topic topic = items.topic;
   if (!takes_topic(progress(), topic)) return;
+  const bool are_reports = topic.kind == Kind::kReport;
+  if (are_reports) check_reports(*context_, items.parts, pool_.held(topic));
   for (const Part& item : items.parts) {
     if (topic.kind == Kind::kChange) change_supply_.offer(item);
     if (pool_.held(topic).has(item.slot)) continue;
@@ -194,9 +196,9 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
       changes_.set_aside(link, peers_.all().at(link).is_guest(), item);
       continue;
     }
-    check_item(*context_, topic, item);
+    if (!are_reports) check_item(*context_, topic, item);
     guard_.check_new_item(topic, item.slot);
-    if (topic.kind == Kind::kReport) note_unknown_part(Section::kReports, item.slot);
+    if (are_reports) note_unknown_part(Section::kReports, item.slot);
     if (topic.kind == Kind::kNonce) note_unknown_part(Section::kNonces, item.slot);
     pool_.add(topic, item);
     gossip_.on_new_item(link, item);
