@@ -16,7 +16,7 @@ struct Row {
 
 // From `proof_left` on these are of version 5 only, and as the epoch leaves them.
 struct Outcome {
-  std::int32_t reason, score, basis, vouched, proof_left, anchor_km, estranged, dissents, witness;
+  std::int32_t reason, score, basis, vouched, proof_left, anchor_km, estranged, dissents, witness, belief;
 };
 
 struct Known {
@@ -129,6 +129,7 @@ bool game_judge(Game* game, int version, const double* ms, Outcome* outcomes) {
     outcome.estranged = record.estranged;
     outcome.dissents = record.dissents;
     outcome.witness = record.witness;
+    outcome.belief = subject.standing.repute.memory[0];
   }
   return true;
 }
