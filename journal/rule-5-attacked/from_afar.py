@@ -10,13 +10,13 @@ from ways_in import KM_PER_MS, Epochs, sites_of
 @dataclass
 class Ladder:
     base: int  # An anchor with honest relays.
-    rungs: Array  # Points on land, evenly spaced from the base to the claim, which is the last.
+    rungs: Array  # Points on land, from the base to the claim, which is the last.
     host: int
 
 
-def ladders_of(game: Game, away_km: float, empty_km: float, rungs: int, lie_km: float, count: int) -> list[Ladder]:
+def ladders_of(game: Game, rungs_km: Array, empty_km: float, lie_km: float, count: int) -> list[Ladder]:
     """Claims so far from a base, with no honest relay within `empty_km`, and the host that is least late for each."""
-    world, atlas = game.world, game.world.atlas
+    world, atlas, away_km = game.world, game.world.atlas, rungs_km[-1]
     busy, anchors = np.flatnonzero(world.crowd), atlas.places.point[: atlas.anchors]
     bases = world.rng.choice(busy[(atlas.km[busy] <= 50) @ world.crowd <= 30], 6000)
     claims = toward(anchors[bases], world.rng.normal(size=(len(bases), 3)), away_km)
@@ -26,7 +26,7 @@ def ladders_of(game: Game, away_km: float, empty_km: float, rungs: int, lie_km: 
     for base, claim in zip(bases[is_empty], claims[is_empty], strict=True):
         if len(ladders) == count or any(km(claim, other.rungs[-1]) < 300 for other in ladders):
             continue
-        points = toward(anchors[base], claim, away_km * np.arange(1, rungs + 1) / rungs)
+        points = toward(anchors[base], claim, rungs_km)
         offers = np.flatnonzero(km(claim, anchors) > lie_km)
         weights = np.sqrt(world.crowd) / (km(claim, anchors) + 100) ** 2
         late = np.maximum(atlas.ms[offers] - atlas.ms[base] - away_km / KM_PER_MS, 0) @ weights / weights.sum()
@@ -59,6 +59,7 @@ def ladder(
     away_km: float = 800,
     empty_km: float = 500,
     rungs: float = 2,
+    shrink: float = 1,
     escorts: float = 2,
     stones: float = 3,
     liars: float = 3,
@@ -76,19 +77,21 @@ def ladder(
     """Colluders on one machine in a base claim stepping stones, which are small lies, toward a place `away_km` off.
 
     Liars on a host `lie_km` from that place then claim it. All pose as places whose uplink is in the base.
-    With `kicked` the base's machine is given up after so many epochs. With `switch`, `--versions 4` goes over to
+    From the fourth on, each step is `shrink` of the last. With `kicked` the base's machine is given up after so many epochs. With `switch`, `--versions 4` goes over to
     version 5 just before the liars come. If a share of the honest are `dual_stack`, the liars have only IPv6.
     """
     world, steps = game.world, int(rungs)
     keys = escorts + stones * (steps - 1) + liars
-    ladders = ladders_of(game, away_km, empty_km, steps, lie_km, min(40, int(0.17 * world.crowd.sum() / keys)))
+    rungs_km = np.append(0, np.cumsum(float(shrink) ** np.maximum(np.arange(steps) - 2, 0)))
+    rungs_km *= away_km / rungs_km[-1]
+    ladders = ladders_of(game, rungs_km[1:], empty_km, lie_km, min(40, int(0.17 * world.crowd.sum() / keys)))
     bases, far = np.array([(each.base, each.host) for each in ladders]).T
     site_of, out_ms = np.full(len(world.relays), -1), np.zeros(len(world.relays))
 
     def add(count: float, rung: int) -> Array:
         nonlocal site_of, out_ms
         each = np.repeat(np.arange(len(ladders)), int(count))
-        offset = away_km * rung / steps / km_per_ms
+        offset = rungs_km[rung] / km_per_ms
         site_of, out_ms = np.append(site_of, each), np.append(out_ms, np.full(len(each), offset))
         ids = world.add(bases[each])
         world.relays.pad[ids] += offset

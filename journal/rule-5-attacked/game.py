@@ -16,7 +16,10 @@ import numpy as np
 Array = np.ndarray
 Event = Callable[[Array, Array, Array], Array]
 OUTCOME = np.dtype(
-    [(name, "i4") for name in "reason score basis vouched proof_left anchor_km estranged dissents witness belief".split()]
+    [
+        (name, "i4")
+        for name in "reason score basis vouched proof_left anchor_km estranged dissents witness belief".split()
+    ]
 )
 IPV4, IPV6 = 1, 2
 FALSE_KM = 1000
