@@ -25,6 +25,10 @@ endif()
 if(DRIFTWAY_SANITIZE)
   add_compile_options(-fsanitize=${DRIFTWAY_SANITIZE} -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS -O1 -g1)
   add_link_options(-fsanitize=${DRIFTWAY_SANITIZE})
+elseif(CMAKE_BUILD_TYPE STREQUAL Release)
+  # Debian's hardening. Every package is linked from the objects that the tests run.
+  add_compile_options(-fstack-protector-strong -U_FORTIFY_SOURCE -D_FORTIFY_SOURCE=2)
+  add_link_options(LINKER:-z,relro,-z,now)
 endif()
 
 if(CMAKE_UNITY_BUILD)
@@ -55,7 +59,7 @@ driftway_folders(
   src/directory src/config src/history src/explain src/study src/preview web src/api
   src/watch src/node src/cli
   frozen/rule2 frozen/rule1 frozen/rule3 frozen/rule_book frozen/program
-  lab packaging)
+  lab packaging packaging/static)
 
 if(DRIFTWAY_TESTS)
   set(DART_TESTING_TIMEOUT 1200 CACHE STRING "Seconds for each test that sets no TIMEOUT of its own")

@@ -8,14 +8,21 @@ CMAKE_FLAGS ?=
 PHASES ?= timeless real-time
 # ON lets the node's page check seals. That needs micromamba: see web/CMakeLists.txt. A build folder remembers it.
 CHECKER ?=
+# For `static` and `image`: amd64 or arm64. Any but this machine's needs `dpkg --add-architecture` first.
+ARCH ?= $(shell dpkg --print-architecture)
 
 sources = git ls-files -z --cached --others --exclude-standard --
 install_packages = packaging/install-packages.sh packaging/debian-packages.txt
 checker = $(CHECKER:%=-DDRIFTWAY_PAGE_CHECKER=%)
 ctest = ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
 install_web_tools = npm --prefix web ci --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error
+cross_triplet = $(filter-out $(shell uname -m)-linux-gnu,$(triplet_$(ARCH)))
+triplet_amd64 = x86_64-linux-gnu
+triplet_arm64 = aarch64-linux-gnu
+package_build = $(BUILD)$(if $(cross_triplet),-$(ARCH))
+cross_flags = --toolchain $(CURDIR)/packaging/static/cross.cmake -DTRIPLET=$(cross_triplet)
 
-.PHONY: programs configured everything demo test test-timeless test-real-time sanitize explore vectors lint format bundle clean
+.PHONY: packageable static image deb programs configured everything demo test test-timeless test-real-time sanitize explore vectors lint format bundle clean
 .NOTPARALLEL:
 
 programs:
@@ -29,6 +36,26 @@ configured:
 
 everything: configured
 	cmake --build $(BUILD) --parallel $(JOBS)
+
+# The packages go to $(OUT). Their page checks seals, unless CHECKER=OFF.
+packageable:
+	$(if $(triplet_$(ARCH)),,$(error ARCH must be amd64 or arm64))
+	@$(install_packages) packaging/debian-packages-release.txt
+	@$(if $(cross_triplet),packaging/static/install-cross.sh $(ARCH) $(cross_triplet))
+	cmake -S . -B $(package_build) -G Ninja -DDRIFTWAY_TESTS=OFF -DDRIFTWAY_PAGE_CHECKER=$(or $(CHECKER),ON) \
+	  -DDRIFTWAY_WASM_BUILD=$(abspath $(BUILD))/wasm $(if $(cross_triplet),$(cross_flags)) $(CMAKE_FLAGS)
+
+static: packageable
+	cmake --build $(package_build) --parallel $(JOBS) --target static_programs
+	packaging/pack-static.sh $(package_build) $(ARCH) $(OUT)
+
+image: static
+	packaging/pack-image.sh $(ARCH) $(OUT)
+
+deb: packageable
+	$(if $(cross_triplet),$(error the Debian package is built only for this machine's processor))
+	cmake --build $(BUILD) --parallel $(JOBS) --target driftway-audit driftway_capi
+	packaging/pack-deb.sh $(BUILD) $(OUT)
 
 # The usual attack, on what two cores can probe. Not every world meets the promise, so the run fails only beyond wider
 # bounds, and says whether it met it. SEED=N gives another world: see journal/switch.md.
@@ -73,7 +100,8 @@ lint:
 	ruff check --quiet
 	ruff format --check --quiet
 	$(sources) '*.py' ':!tests' | xargs -0 -r dirname | sort -u | xargs -r -n 1 mypy
-	run-clang-tidy-22 -p $(BUILD)-lint -j $(JOBS) -quiet -extra-arg=--warning-suppression-mappings=$(CURDIR)/.clang-suppressions \
+	run-clang-tidy-22 -p $(BUILD)-lint -j $(JOBS) -quiet -extra-arg=-U_FORTIFY_SOURCE \
+	  -extra-arg=--warning-suppression-mappings=$(CURDIR)/.clang-suppressions \
 	  '^$(CURDIR)/(src|frozen|lab|tests|bench)/'
 
 format:
@@ -90,4 +118,4 @@ bundle: programs
 	ldd $(OUT)/bundle/driftway-* | awk '/=> \// && $$1 !~ /^lib[cm]\.so/ {print $$3}' | sort -u | xargs cp -t $(OUT)/bundle
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-lint
+	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-lint $(BUILD)-amd64 $(BUILD)-arm64

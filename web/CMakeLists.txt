@@ -1,8 +1,9 @@
 # The page is checked, bundled and turned into C++ in the build folder, with the packages that package-lock.json pins.
 
 # With this the page checks each verdict's seal, and without it the page says that it has not. It is off since it takes
-# micromamba and 2 GB of Emscripten, and 200 s of CPU. Turn it on for a public page: see journal/packages.md.
+# micromamba and 2 GB of Emscripten, and 200 s of CPU. The packages have it: see journal/packages.md.
 option(DRIFTWAY_PAGE_CHECKER "Build the client's WebAssembly into the page" OFF)
+set(DRIFTWAY_WASM_BUILD ${PROJECT_BINARY_DIR}/wasm CACHE PATH "Where that is compiled. Several builds may share it")
 
 find_program(NPM npm REQUIRED)
 file(GLOB top CONFIGURE_DEPENDS *.ts *.json *.html *.svg)
@@ -11,7 +12,7 @@ file(GLOB package CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/javascript/src/*.ts)
 set(package_copy ${PROJECT_BINARY_DIR}/javascript/src)
 if(DRIFTWAY_PAGE_CHECKER)
   set(wasm ${package_copy}/wasm.js)
-  add_custom_target(wasm COMMAND ${PROJECT_SOURCE_DIR}/javascript/wasm/build ${PROJECT_BINARY_DIR}/wasm ${package_copy}
+  add_custom_target(wasm COMMAND ${PROJECT_SOURCE_DIR}/javascript/wasm/build ${DRIFTWAY_WASM_BUILD} ${package_copy}
                     BYPRODUCTS ${wasm} VERBATIM)
 endif()
 file(MAKE_DIRECTORY ${package_copy})

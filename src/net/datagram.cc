@@ -96,8 +96,10 @@ struct Socket {
     const auto set = [this](int level, int option, int value) {
       checked(setsockopt(descriptor, level, option, &value, sizeof(value)));
     };
-    set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
-    set(SOL_SOCKET, SO_RXQ_OVFL, 1);
+    // An emulator may refuse these. Datagrams then come unstamped, which the node tells its operator.
+    constexpr int kOn = 1;
+    for (const int option : {SO_TIMESTAMPNS, SO_RXQ_OVFL})
+      setsockopt(descriptor, SOL_SOCKET, option, &kOn, sizeof(kOn));
     set(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
     if (std::holds_alternative<Ipv4>(endpoint.ip)) {
       set(IPPROTO_IP, IP_PKTINFO, is_wildcard);

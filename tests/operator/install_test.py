@@ -45,7 +45,6 @@ class Install(unittest.TestCase):
     def test_the_package_starts_no_node_that_was_stopped(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         debian = shutil.copytree(Path(__file__).resolve().parents[2] / "packaging/debian", folder / "debian")
-        (debian / "control").write_text((debian / "control").read_text().replace("@PACKAGES@", "g++"))
         (debian / "changelog").write_text(
             "driftway-audit (1) bookworm; urgency=low\n\n  * A test.\n\n"
             " -- A <a@b.invalid>  Fri, 01 Jan 2027 00:00:00 +0000\n"
