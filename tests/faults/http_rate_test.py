@@ -37,19 +37,23 @@ class HttpRateTest(NetworkTest):
         capped.set("http_mbit", 0)
         other = self.launch(2, epoch_seconds=4)[1]
 
-        def bytes_until_refused():
-            with contextlib.closing(http.client.HTTPConnection(capped.addresses[0], PUBLIC_PORT)) as connection:
+        def bytes_until_refused(client):
+            run("ip", "address", "replace", f"10.0.0.{client}/16", "dev", "side0")
+            ends = {"host": capped.addresses[0], "port": PUBLIC_PORT, "source_address": (f"10.0.0.{client}", 0)}
+            with contextlib.closing(http.client.HTTPConnection(**ends)) as connection:
                 for total in itertools.count(0, self.genesis.stat().st_size):
                     connection.request("GET", "/v1/genesis")
                     body = connection.getresponse().read()
                     if b"monthly cap" in body or total > CAP_BYTES_A_DAY:
                         return total
 
-        promise(CAP_BYTES_A_DAY / 3 < bytes_until_refused() < CAP_BYTES_A_DAY, "it did not send about a day's share")
+        taken = [bytes_until_refused(client) for client in range(2, 8)]
+        promise(taken[0] < CAP_BYTES_A_DAY / 2 and taken[1] > CAP_BYTES_A_DAY / 20, f"one left others none: {taken}")
+        promise(CAP_BYTES_A_DAY / 3 < sum(taken) < CAP_BYTES_A_DAY, "it did not send about a day's share")
         capped.stop(signal.SIGKILL)
         capped.start()
         need(lambda: capped.latest() >= 1, "the restart")
-        promise(bytes_until_refused() < CAP_BYTES_A_DAY / 100, "the restart gave it a new share")
+        promise(bytes_until_refused(8) < CAP_BYTES_A_DAY / 100, "the restart gave it a new share")
         fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--all", "--no-state", "--from", capped.url]
         done = attempt(*fetch, other.url)
         promise(done.returncode == 0 and "monthly cap" in done.stderr, done.stderr)

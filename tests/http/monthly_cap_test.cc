@@ -15,18 +15,32 @@ class MonthlyCapTest : public testing::Test, public Clock {
   static constexpr std::uint64_t kCapBytes = 1'000'000'000;
   static constexpr std::uint64_t kBytesADay = kCapBytes / 32;
   static constexpr std::size_t kFileBytes = 50'000;
+  static constexpr std::size_t kRefusalBytes = 130;
 
   Now now() const override { return {time - slow_by, SteadyTime{time.time_since_epoch()}}; }
-  void restart() {
-    cap = std::make_unique<MonthlyCap>(kCapBytes, *this, saved, [this](WallTime paid_at) {
+  void restart(std::uint64_t bytes_a_month = kCapBytes) {
+    cap = std::make_unique<MonthlyCap>(bytes_a_month, *this, saved, [this](WallTime paid_at) {
       if (has_disk) saved = paid_at;
       ++saves;
       return has_disk;
     });
   }
-  std::uint64_t take_all() const {
+  static IpAddress address(std::uint32_t number) {
+    Ipv4 ip;
+    for (int place = 0; place < 4; ++place) ip.bytes.at(place) = static_cast<std::uint8_t>(number >> (24 - 8 * place));
+    return ip;
+  }
+  IpAddress newcomer() { return address(++newcomers * 2'654'435'761U | 1U << 31); }
+  // As a session does.
+  bool ask(const IpAddress& source, std::size_t bytes) const {
+    cap->count_connection(source);
+    if (cap->admits(source, bytes)) return cap->spend(source, bytes);
+    cap->spend(source, kRefusalBytes);
+    return false;
+  }
+  std::uint64_t take_all() {
     std::uint64_t bytes = 0;
-    while (cap->admits(kFileBytes) && cap->spend(kFileBytes)) bytes += kFileBytes;
+    while (cap->admits(newcomer(), kFileBytes) && cap->spend(newcomer(), kFileBytes)) bytes += kFileBytes;
     return bytes;
   }
   void SetUp() override { restart(); }
@@ -36,6 +50,7 @@ class MonthlyCapTest : public testing::Test, public Clock {
   WallTime saved;
   bool has_disk = true;
   int saves = 0;
+  std::uint32_t newcomers = 0;
   std::unique_ptr<MonthlyCap> cap;
 };
 
@@ -56,7 +71,7 @@ TEST_F(MonthlyCapTest, NeitherRestartsNorAnIdleMonthNorAClockThatWasSetBackGiveM
   std::uint64_t bytes = 0;
   for (int start = 0; start < 50; ++start, slow_by += 24h, restart()) bytes += take_all();
   EXPECT_LE(bytes, kBytesADay);
-  time += 3h;
+  time += 4h;
   EXPECT_GT(take_all(), 0U);
 }
 
@@ -70,7 +85,7 @@ TEST_F(MonthlyCapTest, ASlowClockThatIsPutRightGivesNothing) {
   slow_by = 48h;
   restart();
   time += 1min;
-  ASSERT_TRUE(cap->spend(100));
+  ASSERT_TRUE(cap->spend(newcomer(), 100));
   slow_by = {};
   restart();
   EXPECT_LE(take_all(), kFileBytes);
@@ -80,21 +95,56 @@ TEST_F(MonthlyCapTest, CanStillRefuseAfterSeveralRestarts) {
   take_all();
   for (int start = 0; start < 10; ++start) {
     restart();
-    EXPECT_TRUE(cap->spend(100));
+    EXPECT_TRUE(cap->spend(newcomer(), 100));
   }
 }
 
 TEST_F(MonthlyCapTest, KeepsSomeForRefusalsAndThenSendsNothing) {
   take_all();
   std::uint64_t bytes = 0;
-  while (cap->spend(100)) bytes += 100;
+  while (cap->spend(newcomer(), 100)) bytes += 100;
   EXPECT_GT(bytes, 0U);
-  EXPECT_LT(bytes, kBytesADay / 12);
+  EXPECT_LT(bytes, kBytesADay / 8);
 }
 
 TEST_F(MonthlyCapTest, CountsConnectionsThatAskForNothing) {
-  for (int connection = 0; connection < 120'000; ++connection) cap->count_connection();
+  for (int connection = 0; connection < 120'000; ++connection) cap->count_connection(newcomer());
   EXPECT_EQ(take_all(), 0U);
+}
+
+// At the default cap, clients want nine tenths of each hour's share in its first 12 minutes.
+TEST_F(MonthlyCapTest, NeitherOneAddressNorOneProviderKeepsAClientFromThePeak) {
+  constexpr std::size_t kRefreshBytes = 10'000;
+  constexpr int kClientsAMinute = 880;
+  struct Greed {
+    std::size_t bytes;
+    std::uint32_t addresses;
+    int requests_a_minute;
+  };
+  for (const auto [bytes, addresses, requests] : {Greed{1'000'000, 1, 40}, {1'000'000, 65'536, 40}, {0, 1, 9'000}}) {
+    saved = {};
+    restart(100 * kCapBytes);
+    std::uint32_t asked = 0;
+    int served = 0;
+    for (int minute = 0; minute < 14 * 60; ++minute, time += 1min) {
+      for (int each = 0; each < requests; ++each)
+        served += ask(address((10U << 24) + ++asked % addresses), bytes) ? 1 : 0;
+      for (int each = 0; minute % 60 < 12 && each < kClientsAMinute; ++each) {
+        ASSERT_TRUE(ask(newcomer(), kRefreshBytes))
+            << "minute " << minute << " beside " << addresses << " for " << bytes;
+      }
+    }
+    while (ask(address(10U << 24), bytes)) continue;
+    EXPECT_EQ(ask(address((10U << 24) + 1), 1'000'000), addresses == 1) << "Its neighbour";
+    EXPECT_GT(served, 1000) << "What the clients leave is not wasted";
+    EXPECT_LT(served, asked);
+  }
+}
+
+TEST_F(MonthlyCapTest, SmallAnswersKeepOutNoFirstDownload) {
+  take_all();
+  time += 3min;
+  EXPECT_TRUE(cap->admits(newcomer(), 1'000'000));
 }
 
 TEST_F(MonthlyCapTest, SendsNothingThatItCannotRecord) {

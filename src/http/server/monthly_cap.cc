@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/provider.h"
+
 namespace driftway {
 namespace {
 
@@ -14,6 +16,10 @@ constexpr std::chrono::minutes kSavedAheadOfRefusals{2};  // Or a few restarts w
 constexpr std::size_t kPacketHeaderBytes = 90;            // Ethernet, IPv6 and TCP.
 constexpr std::size_t kPacketPayloadBytes = 1400;
 constexpr std::size_t kBarePacketsAConnection = 3;
+constexpr std::chrono::hours kDebtKeptForLargeAnswers{1};
+constexpr std::size_t kMostOfALightSource = 4 << 20;  // More than a client's first download.
+
+std::size_t with_headers(std::size_t bytes) { return bytes + (bytes / kPacketPayloadBytes + 1) * kPacketHeaderBytes; }
 
 }  // namespace
 
@@ -23,29 +29,54 @@ MonthlyCap::MonthlyCap(std::uint64_t bytes_a_month, const Clock& clock, WallTime
       save_(std::move(save)),
       read_at_(clock.now()),
       debt_(std::clamp(saved, read_at_.wall, read_at_.wall + kMostDebt) - read_at_.wall),
-      saved_(saved == WallTime::max() ? WallTime{} : saved) {}
+      saved_(saved == WallTime::max() ? WallTime{} : saved),
+      use_(bytes_a_month / Seconds(kLongestMonth).count()),
+      providers_use_(use_) {}
 
-bool MonthlyCap::admits(std::size_t bytes) { return debt() + cost_of(bytes) <= kMostDebt - kDebtKeptFree; }
+// The first test leaves out the answer's size, or a stream of small answers would keep out every first download.
+bool MonthlyCap::admits(const IpAddress& source, std::size_t bytes) {
+  const Duration owed = debt();
+  const Duration most = most_debt_for(source, bytes) - kDebtKeptFree;
+  return owed <= most - kDebtKeptForLargeAnswers && owed + cost_of(with_headers(bytes)) <= most;
+}
 
-bool MonthlyCap::spend(std::size_t bytes) {
-  const Duration after = debt() + cost_of(bytes);
-  if (after > kMostDebt) return false;
+bool MonthlyCap::spend(const IpAddress& source, std::size_t bytes) {
+  const Duration after = debt() + cost_of(with_headers(bytes));
+  if (after > most_debt_for(source, 0)) return false;
   if (const WallTime paid_at = read_at_.wall + std::chrono::ceil<Milliseconds>(after); paid_at > saved_) {
     const WallTime ahead = paid_at + (after > kMostDebt - kDebtKeptFree ? kSavedAheadOfRefusals : kSavedAhead);
     if (!save_(ahead)) return false;
     saved_ = ahead;
   }
-  debt_ = after;
+  charge(source, with_headers(bytes));
   return true;
 }
 
-void MonthlyCap::count_connection() {
-  debt_ = std::min<Duration>(debt() + kBarePacketsAConnection * cost_of(0), kMostDebt);
+// The kernel has sent these already. If a source could run up debt with them, it could silence the mirror.
+void MonthlyCap::count_connection(const IpAddress& source) {
+  constexpr std::size_t kBytes = kBarePacketsAConnection * kPacketHeaderBytes;
+  const Duration after = debt() + cost_of(kBytes);
+  if (after <= most_debt_for(source, 0)) charge(source, kBytes);
+}
+
+MonthlyCap::Duration MonthlyCap::most_debt_for(const IpAddress& source, std::size_t more_bytes) const {
+  const RecentUse::Instant now{read_at_.steady.time_since_epoch()};
+  const std::size_t had = std::max(use_.bytes_of(now, source), providers_use_.bytes_of(now, provider_of(source)));
+  return had + more_bytes <= kMostOfALightSource ? kMostDebt : kMostDebt / 2;
+}
+
+void MonthlyCap::charge(const IpAddress& source, std::size_t bytes) {
+  const RecentUse::Instant now{read_at_.steady.time_since_epoch()};
+  debt_ += cost_of(bytes);
+  // What a heavy source takes harms nobody, so it does not count against its neighbours.
+  if (most_debt_for(source, 0) == kMostDebt) {
+    providers_use_.add(now, provider_of(source), bytes / RecentUse::kAddressesAProvider);
+  }
+  use_.add(now, source, bytes);
 }
 
 MonthlyCap::Duration MonthlyCap::cost_of(std::size_t bytes) const {
-  const std::size_t with_headers = bytes + (bytes / kPacketPayloadBytes + 1) * kPacketHeaderBytes;
-  const double share = static_cast<double>(with_headers) / static_cast<double>(bytes_a_month_);
+  const double share = static_cast<double>(bytes) / static_cast<double>(bytes_a_month_);
   return std::chrono::ceil<Duration>(share * (kLongestMonth + kMostDebt));
 }
 

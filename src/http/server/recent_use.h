@@ -17,6 +17,8 @@ class RecentUse {
   // and about as many are remembered.
   static constexpr std::uint64_t kShares = 4096;
 
+  static constexpr std::size_t kAddressesAProvider = 64;  // More in one provider earn it no more.
+
   explicit RecentUse(std::uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
 
   void add(Instant now, const IpAddress& source, std::size_t bytes) {

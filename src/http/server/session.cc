@@ -29,7 +29,7 @@ Session::Session(Sessions& shared, Descriptor socket, const IpAddress& client, C
       deadline_(now() + shared.limits.request_timeout),
       reader_(shared.limits) {
   if (!shared.limits.connections.exempts(client)) shared.by_client[client_].insert(this);
-  if (cap_ != nullptr) cap_->count_connection();
+  if (cap_ != nullptr) cap_->count_connection(client_);
   // What piled up in the kernel would hide a slow reader's progress, and a limited one's pieces would all leave at
   // once.
   const int most_unsent_bytes = is_limited_ ? 1 : kMostUnsentBytes;
@@ -91,7 +91,7 @@ void Session::await_answer() {
   if ((socket.revents & (POLLHUP | POLLERR)) != 0) return close();
   if (socket.revents != 0 && !std::exchange(has_begun_response_, true)) {
     constexpr std::string_view kStart = ResponseWriter::kStart;
-    if (cap_ != nullptr && !cap_->spend(kStart.size())) return close();
+    if (cap_ != nullptr && !cap_->spend(client_, kStart.size())) return close();
     if (::send(descriptor(), kStart.data(), kStart.size(), MSG_NOSIGNAL) != std::ssize(kStart)) return close();
   }
   if (now() < still_since_ + shared_.limits.answer_timeout) return answer();
@@ -111,7 +111,7 @@ void Session::respond(HttpResponse response) {
     if (sent) writer_.skip_start();
   };
   write(ResponseWriter(std::move(response), reader_.style()));
-  if (cap_ != nullptr && !cap_->admits(writer_.bytes_left())) {
+  if (cap_ != nullptr && !cap_->admits(client_, writer_.bytes_left())) {
     ++shared_.capped;
     write(ResponseWriter::refusal(HttpRefusal::kCapped, allows_other_origins, reader_.style()));
   }
@@ -152,7 +152,7 @@ void Session::take_turn(std::size_t bytes) {
 void Session::send() {
   if (paid_bytes_ == 0) {  // A piece at a time, or clients that ask and hang up would use the cap up.
     paid_bytes_ = cap_ == nullptr ? turn_bytes_ : std::min(turn_bytes_, kMostPaidAheadBytes);
-    if (cap_ != nullptr && !cap_->spend(paid_bytes_)) return close();
+    if (cap_ != nullptr && !cap_->spend(client_, paid_bytes_)) return close();
   }
   const ssize_t sent = writer_.send(descriptor(), paid_bytes_);
   if (sent < 0) return errno == EAGAIN ? then(&Session::send, Readiness::kWritable) : close();

@@ -14,8 +14,7 @@ constexpr std::size_t kLaneGrowth = 4;
 constexpr std::array<std::size_t, SharedLine::kAnswerLanes + 1> kParts{3, 1, 1, 1, 1, 1, 2};
 constexpr std::size_t kAllParts = std::accumulate(kParts.begin(), kParts.end(), 0UZ);
 constexpr std::size_t kExtraWeightOfANeighbour = 3;
-constexpr std::size_t kBusierBy = 4;             // One client's refresh can take three requests.
-constexpr std::size_t kAddressesAProvider = 64;  // More in one provider earn it no more time in the early lanes.
+constexpr std::size_t kBusierBy = 4;          // One client's refresh can take three requests.
 constexpr std::uint64_t kPiecesASecond = 40;  // The line never holds more than a piece, which a probe may wait behind.
 constexpr std::size_t kSmallestPieceBytes = 4 << 10;
 constexpr std::size_t kLargestPieceBytes = 64 << 10;
@@ -120,7 +119,7 @@ std::optional<SharedLine::Turn> SharedLine::take_turn(Instant now) {
       std::max(free_at_, now - kMostSaved) + std::chrono::nanoseconds(turn.bytes * std::nano::den / bytes_per_second_);
   if (place.lane != kRefusalLane) {
     use_.add(now, place.source, turn.bytes);
-    providers_use_.add(now, provider_of(place.source), turn.bytes / kAddressesAProvider);
+    providers_use_.add(now, provider_of(place.source), turn.bytes / RecentUse::kAddressesAProvider);
   }
   return turn;
 }
