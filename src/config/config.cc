@@ -120,9 +120,9 @@ std::uint16_t public_port_of(const RelayConfig& relay, const std::vector<Endpoin
   return 0;
 }
 
-toml::table parse_file(const fs::path& file) {
+toml::table parse_toml(std::string_view text, const fs::path& file) {
   try {
-    return toml::parse(read_text_file(file));
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
     // The line is not quoted, since the file may be a key that was named by mistake.
     const bool is_vague = error.description().contains("could not determine value type");
@@ -176,8 +176,10 @@ std::vector<fs::path> data_folders_named_in(const fs::path& file) {
   return folders;
 }
 
-NodeConfig read_config(const fs::path& file) {
-  const toml::table document = parse_file(file);
+NodeConfig read_config(const fs::path& file) { return parse_config(read_text_file(file), file); }
+
+NodeConfig parse_config(std::string_view text, const fs::path& file) {
+  const toml::table document = parse_toml(text, file);
   const TomlTable top(document, file.string(), kNodeKeys);
   NodeConfig config{.genesis = top.path("genesis"), .data = top.path("data")};
   if (top.has("directory") || top.has("directory_key") || top.has("relay")) read_directory_settings(top, config);

@@ -36,8 +36,8 @@ struct NodeConfig {
   std::uint32_t recent_epochs = 48;
   std::uint32_t worker_threads = 2;
   std::uint32_t probes_per_second = Pacing{}.machine_questions_per_second;
-  std::uint32_t http_mbit = 5;        // Half of the slowest line that is planned for. 0: no limit.
-  std::uint32_t http_gb_a_month = 0;  // 0: no limit.
+  std::uint32_t http_mbit = 5;          // Half of the slowest line that is planned for. 0: no limit.
+  std::uint32_t http_gb_a_month = 100;  // What Tor asks of a relay. 0: no limit.
   std::optional<TrustedCommittee> checkpoint;
   std::vector<RelayConfig> relays;
   Digest file_digest;  // Of the keys and values that it was read from, whatever their order, spaces and comments.
@@ -54,11 +54,16 @@ void name_mirror(NodeConfig& config);
 
 // Paths in the file are relative to its folder. Throws Error, naming the line.
 NodeConfig read_config(const std::filesystem::path& file);
+NodeConfig parse_config(std::string_view text, const std::filesystem::path& file);
 
 // What any line of the file sets `data` to, however wrong the other lines are. Throws Error if it cannot be read.
 std::vector<std::filesystem::path> data_folders_named_in(const std::filesystem::path& file);
 
 // The text of a file, with comments, that reads back as `config`.
 std::string config_text(const NodeConfig& config);
+
+// The text of `file` with the relays and listeners of `wanted`, which is what read_config gave, with changes. Comments
+// and all other lines stay. A relay is known by its key file. Throws Error if the result would not be valid.
+std::string edited_config_text(const std::filesystem::path& file, const NodeConfig& wanted);
 
 }  // namespace driftway

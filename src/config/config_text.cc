@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "config/config.h"
+#include "files/content.h"
 #include "files/csv_writer.h"
 
 namespace driftway {
@@ -24,28 +25,80 @@ std::string one_or_list(const std::vector<std::string>& values) {
   return values.size() == 1 ? values.front() : fmt::format("[\n  {},\n]", fmt::join(values, ",\n  "));
 }
 
-std::string relay_text(const RelayConfig& relay, bool with_comments) {
+struct Setting {
+  std::string_view key;
+  std::string value;
+  std::string_view comment;
+};
+
+std::vector<Setting> settings_of(const RelayConfig& relay) {
   const Description& description = relay.description;
+  return {{"id", in_quotes(description.id), "As in Driftway's directory."},
+          {"key", in_quotes(relay.key_file.string()), "Only its owner may be able to read it."},
+          {"address", in_quotes(to_string(description.addresses)),
+           "Where clients reach the relay. An IPv4 and an IPv6 address are separated by a space."},
+          {"probe_port", std::to_string(description.probe_port), "UDP. It must be open at that address."},
+          {"probe_listen", list_of(relay.probe_listen),
+           "Only behind a NAT: what to bind instead of those two, such as [\"0.0.0.0:7400\"]."},
+          {"country", in_quotes(std::string(description.claim.country.text())),
+           "The claim. It is public for ever, and is rounded to 0.1 degree before it is signed."},
+          {"lat", decimal_text(description.claim.position.latitude_tenths, 1)},
+          {"lon", decimal_text(description.claim.position.longitude_tenths, 1)},
+          {"leaving", fmt::to_string(relay.leaving),
+           "Asks to leave the audit. Keep the node running until `status` says that it is safe to remove."}};
+}
+
+std::vector<Setting> listeners_of(const NodeConfig& config) {
+  return {{"peer_listen", list_of(config.peer_listen)},
+          {"public_http", list_of(config.public_http)},
+          {"monitor_http", list_of(config.monitor_http)}};
+}
+
+std::string relay_text(const RelayConfig& relay, bool with_comments) {
   std::string text = "\n[[relay]]\n";
-  const auto add = [&](std::string_view key, const auto& value, std::string_view comment = "") {
+  for (const auto& [key, value, comment] : settings_of(relay)) {
     if (with_comments && !comment.empty()) text += fmt::format("# {}\n", comment);
     text += fmt::format("{} = {}\n", key, value);
-  };
-  add("id", in_quotes(description.id), "As in Driftway's directory.");
-  add("key", in_quotes(relay.key_file.string()), "Only its owner may be able to read it.");
-  add("address", in_quotes(to_string(description.addresses)),
-      "Where clients reach the relay. An IPv4 and an IPv6 address are separated by a space.");
-  add("probe_port", description.probe_port, "UDP. It must be open at that address.");
-  add("probe_listen", list_of(relay.probe_listen),
-      "Only behind a NAT: what to bind instead of those two, such as [\"0.0.0.0:7400\"].");
-  add("country", in_quotes(std::string(description.claim.country.text())),
-      "The claim. It is public for ever, and is rounded to 0.1 degree before it is signed.");
-  add("lat", decimal_text(description.claim.position.latitude_tenths, 1));
-  add("lon", decimal_text(description.claim.position.longitude_tenths, 1));
-  add("leaving", relay.leaving,
-      "Asks to leave the audit. Keep the node running until `status` says that it is safe to remove.");
+  }
   return text;
 }
+
+// A TOML file's lines, under the numbers that they were parsed with.
+class Lines {
+ public:
+  explicit Lines(const std::string& text) {
+    std::istringstream stream(text);
+    for (std::string line; std::getline(stream, line);) lines_.push_back(line + "\n");
+  }
+
+  void change(const toml::table& table, std::span<const Setting> before, std::span<const Setting> after) {
+    for (std::size_t each = 0; each < after.size(); ++each) {
+      if (before[each].value == after[each].value) continue;
+      const std::string line = fmt::format("{} = {}\n", after[each].key, after[each].value);
+      const toml::node* value = table.get(after[each].key);
+      if (value != nullptr) clear(value->source().begin.line, value->source().end.line);
+      // A new key goes after one that the table must have.
+      lines_.at((value != nullptr ? value : table.get(table.contains("id") ? "id" : "data"))->source().end.line) +=
+          line;
+    }
+  }
+
+  void remove(const toml::table& table) {
+    std::size_t first = table.source().begin.line;
+    std::size_t last = first;
+    for (const auto& [key, value] : table) last = std::max<std::size_t>(last, value.source().end.line);
+    clear(lines_.at(first - 1) == "\n" ? first - 1 : first, last);
+  }
+
+  std::string text() const { return fmt::to_string(fmt::join(lines_, "")); }
+
+ private:
+  void clear(std::size_t first, std::size_t last) {
+    for (std::size_t line = first; line <= last; ++line) lines_.at(line).clear();
+  }
+
+  std::vector<std::string> lines_{""};
+};
 
 }  // namespace
 
@@ -75,9 +128,8 @@ std::string config_text(const NodeConfig& config) {
   add("http_mbit", config.http_mbit,
       "The most that is sent there, in Mbit/s, or 0 for no limit. Keep it under half of your line, or downloads make\n"
       "# your relays look further away. Clients on loopback, such as a proxy, are not limited.");
-  if (config.http_gb_a_month != 0) {
-    add("http_gb_a_month", config.http_gb_a_month, "The most that is sent there in any 31 days, in GB.");
-  }
+  add("http_gb_a_month", config.http_gb_a_month,
+      "The most that is sent there in any 31 days, in GB, or 0 for no limit.");
   add("local_http", list_of(config.local_http),
       "Serves all that, and status and metrics, and takes reports. Loopback only.");
   if (!config.monitor_http.empty()) {
@@ -93,6 +145,33 @@ std::string config_text(const NodeConfig& config) {
   add("worker_threads", config.worker_threads, "For checking proofs and computing verdicts.");
   add("probes_per_second", config.probes_per_second, "The most that all the relays here send together.");
   for (const RelayConfig& relay : config.relays) text += relay_text(relay, &relay == &config.relays.front());
+  return text;
+}
+
+std::string edited_config_text(const std::filesystem::path& file, const NodeConfig& wanted) {
+  const std::string original = read_text_file(file);
+  const NodeConfig present = parse_config(original, file);
+  const toml::table document = toml::parse(original);
+  Lines lines(original);
+  lines.change(document, listeners_of(present), listeners_of(wanted));
+  auto next = wanted.relays.begin();  // Those that stay are in their old order.
+  for (std::size_t each = 0; each < present.relays.size(); ++each) {
+    const toml::table& table = *document["relay"][each].as_table();
+    if (table.is_inline())
+      throw Error("{}: give each relay a [[relay]] table, so that it can be changed", file.string());
+    if (next != wanted.relays.end() && next->key_file == present.relays[each].key_file) {
+      lines.change(table, settings_of(present.relays[each]), settings_of(*next++));
+    } else {
+      lines.remove(table);
+    }
+  }
+  std::string text = lines.text();
+  for (; next != wanted.relays.end(); ++next) text += relay_text(*next, false);
+  try {
+    parse_config(text, file);
+  } catch (const Error& cause) {
+    throw Error("the change would leave a mistake in {}", cause.what());
+  }
   return text;
 }
 

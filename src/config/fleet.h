@@ -1,4 +1,4 @@
-// A fleet's inventory: a CSV with a row for each of an operator's relays (docs/monitoring.md). `init`, `status` and
+// A fleet's inventory: a CSV with a row for each of an operator's relays (docs/fleets.md). `init`, `status` and
 // `watch` each read the columns that they need.
 #pragma once
 

@@ -131,6 +131,60 @@ class FleetTest(NetworkTest):
         self.assertEqual(sorted(relay["id"] for relay in self.messages()[1]["relays"]), ids)
         self.assertEqual(webhook.taken, self.messages())
 
+    def test_one_command_applies_every_change_and_no_standing_is_lost(self):
+        n1, n2, n3, n4, _ = self.launch_fleet(5, 3, "--term-epochs", 2, epoch_seconds=4)
+        n2.add_address("10.0.2.9")
+
+        def apply(**changes):
+            """Gives each id a machine or none, and does what the manual does on every machine."""
+            rows = [row for row in self.inventory.read_text().splitlines() if row.split(",")[1] not in changes]
+            for relay, machine in changes.items():
+                if machine:
+                    address = machine.addresses[0]
+                    rows.append(f"{machine.name},{relay},{address},DE,50.1,8.7,{address}:{MONITOR_PORT}")
+            self.inventory.write_text("\n".join(rows) + "\n")
+            before = {machine: machine.config.exists() and machine.config.read_text() for machine in self.machines}
+            listed = run(PROGRAM, "init", "--fleet", self.inventory, "--dir", self.folder, "--force").splitlines()[1:]
+            self.machines[0].directory_rows = listed
+            self.publish_directory()
+            for machine in self.machines:
+                if machine.config.read_text() != before[machine]:
+                    machine.stop()
+                    self.assertEqual(machine.tool("node", "--prepare-only").returncode, 0)
+                    machine.start()
+            return dict(row.split(",")[:2] for row in listed)
+
+        def summaries(machine):
+            return {relay["id"]: relay["summary"] for relay in machine.get("/v1/relays").get("relays", [])}
+
+        def ever_lacked_standing():
+            explanations = (n4.get(f"/v1/epochs/{epoch}/explanation?relay=n4r0") for epoch in range(1, n4.latest() + 1))
+            witnesses = (witness for each in explanations for witness in each["witnesses"])
+            return {witness["id"] for witness in witnesses if witness["mute"] == "no-witness"}
+
+        self.inventory.write_text(self.inventory.read_text().replace("n2,n2r2,10.0.2.1", "n2,n2r2,10.0.2.9"))
+        apply()
+        need(n2.is_verified, "the new address to be verified")
+        keys = {row.split(",")[0]: row.split(",")[1] for row in self.machines[0].directory_rows}
+        joiner = self.machine(relays=0)
+        joiner.config.unlink()
+        shutil.copy(self.genesis, joiner.folder)
+        listed = apply(n1r0=n3, n2r2=None, n2r1=joiner, newcomer=joiner)
+        self.assertEqual(listed | keys, keys | listed)
+        need(lambda: summaries(n2).get("n2r2") == "left, and safe to remove", "the retired relay to leave")
+        need(lambda: n3.is_verified() and joiner.is_verified(), "the moved and the new relays to be verified")
+        self.assertEqual((list(summaries(n1)), list(summaries(joiner))), (["n1r1", "n1r2"], ["n2r1", "newcomer"]))
+
+        # A retired relay's address may be given up.
+        with n2.inside():
+            run("ip", "address", "delete", "10.0.2.9/16", "dev", "eth0")
+        self.assertEqual(apply(n2r0=None)["n1r0"], keys["n1r0"])
+        need(lambda: set(summaries(n2).values()) == {"left, and safe to remove"}, "the whole machine to leave")
+        self.assertEqual(apply(n2r0=n2, n2r2=n1)["n2r2"], keys["n2r2"])
+        need(lambda: n1.is_verified() and n2.is_verified(), "the relays to return")
+        need(lambda: set(self.fleet_status("state")) == {"ok"}, "every machine to be well")
+        self.assertEqual(ever_lacked_standing(), {"newcomer"})
+
     def test_a_stall_is_told_and_so_is_its_end(self):
         machines = self.launch_fleet(4, 1, "--valid-epochs", 1000, epoch_seconds=4)
         watch = self.start_watch("n1r0")

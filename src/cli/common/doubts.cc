@@ -60,13 +60,6 @@ void Doubts::check_addresses(std::span<const Description> relays) {
   }
 }
 
-void Doubts::check_new_keys(const std::vector<std::string>& listed_ids) {
-  if (listed_ids.empty()) return;
-  doubts_.push_back(fmt::format(
-      "the directory lists {} already, and a new key has no standing. Put the old key file in its place first",
-      short_list(listed_ids)));
-}
-
 void Doubts::check_first_close(WallTime first_close) {
   const std::chrono::days ahead = days_from_now(first_close);
   if (ahead <= kEarliestFirstClose) {

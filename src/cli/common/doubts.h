@@ -9,7 +9,6 @@ class Doubts {
  public:
   void add(std::string doubt) { doubts_.push_back(std::move(doubt)); }
   void check_addresses(std::span<const Description> relays);
-  void check_new_keys(const std::vector<std::string>& listed_ids);
   void check_first_close(WallTime first_close);
   void check_standing_before(WallTime before);
 

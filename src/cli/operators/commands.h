@@ -49,6 +49,7 @@ struct InitOptions {
   std::uint16_t local_http_port = 7402;
   bool force = false;
 
+  bool makes_whole_fleet() const { return !fleet.empty() && machine.empty(); }
   Egress egress() const {
     std::vector<Url> named(sources.begin(), sources.end());
     named.insert(named.end(), directories.begin(), directories.end());

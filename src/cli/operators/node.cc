@@ -85,6 +85,12 @@ void run_node_command(const NodeOptions& options) {
   if (options.moved) origin = Origin::kMoved;
   if (options.never_restored) origin = Origin::kVouched;
   if (options.prepare_only) {
+    // So that a script can run this on any machine. It is the word that is always safe, but a founder's costs a vote.
+    if (!origin && !store_exists(config.data) &&
+        SystemClock().now().wall > read_genesis_file(config.genesis)->genesis.first_close) {
+      spdlog::warn("{} holds no store, so this makes one as --recover does", config.data.string());
+      origin = Origin::kRecovered;
+    }
     allow_many_descriptors();
     trusted_environment(config, origin);
     forget_owed_recovery(options.config);

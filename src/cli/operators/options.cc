@@ -9,7 +9,8 @@ namespace driftway {
 namespace {
 
 void add_init(CLI::App& program) {
-  const Command init(program, kOperators, "init", "Make a node's configuration, and its relays' keys", run_init);
+  const Command init(program, kOperators, "init",
+                     "Make a node's configuration and keys, or bring them into line with a CSV", run_init);
   InitOptions& options = *init.options;
   const std::array one_relay{
       init.option("--id", options.id, "TEXT", "The relay's id in Driftway's directory"),
@@ -92,7 +93,7 @@ void add_node(CLI::App& program) {
                  "End a doubt and vote at once: the folder never came from a backup, and no copy of it has run or will")
       ->excludes(is_new, recover);
   node.app->add_flag("--prepare-only", node.options->prepare_only,
-                     "Stop once the store is ready, for a service to run");
+                     "Stop once the store is ready, for a service to run. Alone, it makes one only if there is none");
 
   const Command status(program, kOperators, "status", "Show how a running node and its relays are doing", run_status);
   status.option("--node", status.options->node, "URL", "Its local_http or monitor_http address, instead of --config")

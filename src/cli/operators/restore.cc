@@ -6,7 +6,7 @@
 
 #include "cli/common/client_options.h"
 #include "cli/common/newest_seals.h"
-#include "cli/operators/missing_keys.h"
+#include "cli/operators/key_plan.h"
 #include "cli/operators/restored_relays.h"
 #include "config/node_files.h"
 #include "directory/majority.h"
@@ -82,26 +82,6 @@ SealedFiles files_behind(const Egress& egress, const Statement& statement, std::
   return std::move(*files);
 }
 
-// Empty if the operator has yet to put the file in place.
-Directory directory_for(const InitOptions& options, const NetworkId& network) {
-  NodeConfig config;
-  set_directory(config, options);
-  std::vector<std::shared_ptr<const Directory>> copies;
-  for (const DirectorySource& source : config.directories) {
-    std::shared_ptr<const Directory>& copy = copies.emplace_back();
-    const std::filesystem::path file = source.url.empty() ? options.folder / source.file : "";
-    if (source.url.empty() && !std::filesystem::exists(file)) continue;
-    try {
-      const DirectoryFeed feed{.file = file, .url = source.url, .trust = {network, source.key}, .writes_spare = false};
-      copy = DirectoryWatch(feed, SystemClock().now()).directory();
-    } catch (const Error& cause) {
-      tell("going by the roster{}: {}", config.directories.size() == 1 ? " alone" : " and the other directories",
-           cause.what());
-    }
-  }
-  return listed_by_most(copies);
-}
-
 // Other nodes, at addresses of a family that this one has.
 std::vector<Endpoint> draw_seeds(std::span<const RelayConfig> hosted, const Roster& roster, Random& random) {
   Families families = 0;
@@ -126,6 +106,23 @@ void set_directory(NodeConfig& config, const InitOptions& options) {
   config.directories = parse_option("--directory", [&] { return directory_sources(options.directories, keys); });
 }
 
+Directory directory_at(const std::filesystem::path& folder, std::span<const DirectorySource> sources,
+                       const std::optional<NetworkId>& network) {
+  std::vector<std::shared_ptr<const Directory>> copies;
+  for (const DirectorySource& source : sources) {
+    std::shared_ptr<const Directory>& copy = copies.emplace_back();
+    const std::filesystem::path file = source.url.empty() ? folder / source.file : "";
+    if (source.url.empty() && !std::filesystem::exists(file)) continue;
+    try {
+      const DirectoryFeed feed{.file = file, .url = source.url, .trust = {network, source.key}, .writes_spare = false};
+      copy = DirectoryWatch(feed, SystemClock().now()).directory();
+    } catch (const Error& cause) {
+      tell("going on without {} directory: {}", sources.size() == 1 ? "the" : "one", cause.what());
+    }
+  }
+  return listed_by_most(copies);
+}
+
 Restored restored_from_keys(const InitOptions& options) {
   KeyFiles keys = key_files_in(options.folder);
   const WallTime now = SystemClock().now().wall;
@@ -141,11 +138,13 @@ Restored restored_from_keys(const InitOptions& options) {
   std::vector<std::string> sources;
   std::ranges::transform(seals, std::back_inserter(sources), &NewestSeal::source);
   const SealedFiles files = files_behind(options.egress(), statement, sources);
+  NodeConfig config;
+  set_directory(config, options);
+  const Directory directory = directory_at(options.folder, config.directories, statement.network);
   // A node does not vote until its checkpoint's epoch is sealed, and the open epoch may be waiting for its vote.
-  Restored restored{
-      .relays = relays_with(std::move(keys), files.state, directory_for(options, statement.network), options),
-      .genesis = std::string(text_of(files.genesis)),
-      .checkpoint = {statement.epoch, seals.front().committee, std::min(statement.closed_at, now)}};
+  Restored restored{.relays = relays_with(std::move(keys), files.state, directory, options),
+                    .genesis = std::string(text_of(files.genesis)),
+                    .checkpoint = {statement.epoch, seals.front().committee, std::min(statement.closed_at, now)}};
   restored.seeds = draw_seeds(restored.relays, files.state.roster, random);
   return restored;
 }

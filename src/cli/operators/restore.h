@@ -3,6 +3,7 @@
 
 #include "cli/operators/commands.h"
 #include "config/config.h"
+#include "roster/directory.h"
 
 namespace driftway {
 
@@ -14,6 +15,9 @@ struct Restored {
 };
 
 void set_directory(NodeConfig& config, const InitOptions& options);
+// What most of the sources list. A file that the operator has yet to put in place lists nothing.
+Directory directory_at(const std::filesystem::path& folder, std::span<const DirectorySource> sources,
+                       const std::optional<NetworkId>& network);
 
 // Finds the keys of `options.folder` in the newest roster. It trusts only `options.checkpoint`, and no source. Throws
 // Error.
