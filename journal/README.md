@@ -92,6 +92,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [csv](csv.md): One CSV reader for the whole product.
 - [wrong-units](wrong-units.md): Refuse a study whose times are in the wrong unit.
 - [packages](packages.md): The client in WebAssembly and Rust, and the page's check of the seal.
+- [fleets](fleets.md): Static programs, the monthly cap, and an inventory that can be applied again.
 - [page](page.md): Where an explanation comes from.
 
 ### Testing
