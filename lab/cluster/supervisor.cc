@@ -44,9 +44,10 @@ void add_steps(NodeRecord& record, const Layout& layout, const NodePaths& paths)
   if (record.epochs.empty()) return;
   const std::string log = read_file(paths.log);
   for (Epoch epoch; EpochRecord & served : record.epochs) {
-    served.steps_ms = steps_in(log, epoch).value_or(StepsMs{});
     const WallTime close = layout.plan().first_close() + epoch.value * Seconds{layout.plan().epoch_seconds};
-    for (auto& [step, ms] : served.steps_ms) ms -= clock_error(layout, record.node, close).count();
+    for (const auto& [step, ms] : steps_in(log, epoch).value_or(StepsMs{})) {
+      served.steps_ms[step] = ms - clock_error(layout, record.node, close).count();
+    }
     served.steps_ms["served"] = time_of(served.wait_seconds).count();
     epoch = epoch + 1;
   }
@@ -194,11 +195,20 @@ void Supervisor::watch_verdict(const std::stop_token& stop) {
   if (!seen_.status) return;
   if (epoch.value > plan.epochs) return fetch_again();
   if (seen_.status->epoch <= epoch && now() < seen_.status->closes_at) return;
+  const auto fetch_as_a_client = [&] {
+    const std::string path = fmt::format("/v1/epochs/{}/refresh/1", epoch.value);
+    if (!fetched_at_ && try_download(layout_.local_http(node_), path, kLongestDownload)) fetched_at_ = now();
+  };
+  fetch_as_a_client();
   std::optional<std::string> verdict = try_download(layout_.local_http(node_), verdict_path(epoch), kLongestDownload);
   if (!verdict) return;
 
   last_progress_ = now();
+  fetch_as_a_client();
   EpochRecord served = inspector_.examine(epoch, *verdict, last_progress_);
+  if (const std::optional<WallTime> at = std::exchange(fetched_at_, {})) {
+    served.steps_ms["fetched"] = (time_of(served.wait_seconds) + (*at - last_progress_)).count();
+  }
   served.was_down = last_down_ >= last_progress_ - time_of(served.wait_seconds);
   served.had_seat = seated_.contains(epoch);
   served.usage_so_far = record.usage;

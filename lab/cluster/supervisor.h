@@ -67,6 +67,7 @@ class Supervisor {
   WallTime starts_at_;
   WallTime last_down_;
   WallTime last_progress_;
+  std::optional<WallTime> fetched_at_;  // The hourly file of the epoch that it waits for.
   std::uint32_t crashes_ = 0;
   std::set<Epoch> seated_;
   std::set<std::pair<Epoch, std::size_t>> moments_past_;

@@ -19,7 +19,7 @@ bool Outbox::due(SteadyTime time) {
   return false;
 }
 
-// The journal asks for its own commits. A final block is in a quorum's journals, and so can wait for its seal.
+// The journal asks for its own commits. A final block is in a quorum's journals, and so nothing waits for it.
 void Outbox::store(Write write) {
   const Table table = write.key.table;
   if (table != Table::kJournal && table != Table::kDecision && table != Table::kBlock) commit(Urgency::kSoon);

@@ -364,6 +364,8 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
   subscriptions_.publish(decision, *block);
   outbox_.store(write_of(Table::kDecision, epoch, decision));
   outbox_.store(write_of(Table::kBlock, epoch, *block));
+  if (!roles_.is_member())
+    outbox_.commit(Urgency::kSoon);  // Or the table would wait for the block. See Sealer::endorse.
   outbox_.notice(fmt::format("epoch {}: decided in view {}, {} ms after its close, with {} of {} reports", epoch.value,
                              finalization.vote.view.value, (outbox_.now.wall - block->header.closed_at).count(),
                              block->header.reports, block->header.relays));

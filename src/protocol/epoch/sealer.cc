@@ -123,6 +123,7 @@ void Sealer::endorse() {
   Bitmap seats;
   for (const auto& [seat, key] : roles_.seats) seats.add(seat.value);
   publisher_.publish_from(seats, {Kind::kEndorsement}, Purpose::kStatement, outcome_->statement.hash());
+  outbox_.commit(Urgency::kSoon);  // The block is written while the signatures travel, and not with the table.
 }
 
 void Sealer::prepare_next_epoch() {
