@@ -72,6 +72,7 @@ inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"rule_failures", "Times that the scoring rule failed on a block."},
     {"steps", "Events that the protocol has handled."},
     {"store_commits", "Transactions written to the store."},
+    {"tables_taken_from_peers", "Sealed tables that this node served on a peer's push."},
     {"unfair_blocks", "Proposed blocks that this node found to leave out a ticket."},
     {"views_timed_out", "Votes of this node to pass over a leader."},
 });
