@@ -5,13 +5,10 @@
 
 namespace driftway {
 
-// Whether the node is about to judge an epoch so large that nothing should be shelved meanwhile.
-bool needs_room_to_judge(const Genesis& genesis, const NodeView& view, WallTime now);
-
 // What a job needs of one epoch. It may outlive its request.
 class EpochAtHand {
  public:
-  // Throws HttpError if the node has no room for the epoch now, or never has for a stranger.
+  // Throws HttpError if the node has no room to work through the epoch for a stranger.
   EpochAtHand(const Call& call, Epoch its_epoch);
 
   template <typename Part>
@@ -21,24 +18,19 @@ class EpochAtHand {
     return std::move(*part);
   }
 
-  std::shared_ptr<const State> next_state() const;  // Null if it is not kept.
+  std::shared_ptr<const NodeView> view() const { return view_(); }
 
   template <typename Value>
   std::shared_ptr<const Value> shelved(std::shared_ptr<const Value> (*make)(const EpochAtHand&)) const {
-    return shelf_->find_or_make<Value>(epoch, relays_, [&] {
-      require_room_now();  // The job may have waited long for its turn.
-      return make(*this);
-    });
+    return shelf_->find_or_make<Value>(epoch, relays_, [&] { return make(*this); });
   }
 
   std::shared_ptr<const Network> network;
   const Archive& archive;
+  const Clock& clock;
   Epoch epoch;
 
  private:
-  void require_room_now() const;
-
-  const Clock& clock_;
   std::function<std::shared_ptr<const NodeView>()> view_;
   std::shared_ptr<AccountsShelf> shelf_;
   std::size_t relays_;

@@ -17,10 +17,12 @@ AccountsShelf::AccountsShelf() : AccountsShelf(memory_limit_bytes() / 4 / kAccou
 // The latest epoch is the last to go.
 void AccountsShelf::make_room(std::size_t relays) {
   std::unique_lock lock(mutex_);
+  const std::size_t held = shelved_.size();
   for (const auto& [place, each] : shelved_) relays += each.relays;
   while (!shelved_.empty() && (shelved_.size() >= kMostShelved || relays > std::min(room_, kMostRelaysInSeveral))) {
     relays -= shelved_.extract(shelved_.begin()).mapped().relays;
   }
+  if (shelved_.size() == held) return;
   lock.unlock();
   malloc_trim(0);  // What made room is many small blocks, which this thread's heap may not reuse.
 }
@@ -33,10 +35,10 @@ std::shared_ptr<const void> AccountsShelf::find(const Place& place) {
   return found->second.value;
 }
 
-bool AccountsShelf::drop_idle(SteadyTime now, Seconds longest_idle) {
+bool AccountsShelf::drop_idle(SteadyTime now) {
   const std::scoped_lock lock(mutex_);
   for (auto& [place, each] : shelved_) each.idle_since = each.idle_since.value_or(now);
-  return std::erase_if(shelved_, [&](const auto& each) { return now - *each.second.idle_since >= longest_idle; }) != 0;
+  return std::erase_if(shelved_, [&](const auto& each) { return now - *each.second.idle_since >= kLongestIdle; }) != 0;
 }
 
 }  // namespace driftway

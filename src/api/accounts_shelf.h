@@ -2,7 +2,7 @@
 // All of a node's listeners share one shelf, from any threads.
 //
 // Each takes kilobytes a relay, and anybody may ask. So the shelf holds several only of a small network, makes room
-// before more is made, and gives up what nobody has used for a while.
+// before more is made or the node judges, and gives up what nobody has used for a while.
 #pragma once
 
 #include <map>
@@ -42,8 +42,10 @@ class AccountsShelf {
     return made;
   }
 
+  void make_room(std::size_t relays);  // Whatever that is, nothing of a large network stays.
+
   // To be called every few seconds. Returns whether it freed anything.
-  bool drop_idle(SteadyTime now, Seconds longest_idle = kLongestIdle);
+  bool drop_idle(SteadyTime now);
 
  private:
   using Place = std::pair<Epoch, std::type_index>;
@@ -54,7 +56,6 @@ class AccountsShelf {
   };
 
   std::shared_ptr<const void> find(const Place& place);
-  void make_room(std::size_t relays);
 
   const std::size_t room_;
   std::mutex mutex_;

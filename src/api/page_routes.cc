@@ -49,7 +49,11 @@ HttpResponse overview(const Call& call) {
   return call.sealed_resource("overview", [&](Epoch epoch) {
     const auto verdict = decode<Verdict>(call.stored(Table::kVerdict, epoch, "verdict"));
     std::optional<Offers> offers;
-    if (const auto state = call.sources.archive.load<State>(Table::kState, epoch)) offers.emplace(verdict, *state);
+    if (const client::SealedTable* table = call.table_at_hand(epoch)) {
+      offers.emplace(decode<Verdict>(table->update->table));
+    } else if (const auto state = call.sources.archive.load<State>(Table::kState, epoch)) {
+      offers.emplace(verdict, *state);
+    }
     return response_of(kJsonType, verdict_as_overview(verdict, offers));
   });
 }

@@ -165,15 +165,17 @@ bool update_index(Index& index, const std::shared_ptr<const Network>& network, c
   SavedTimings none;
   Examiner examiner(index, network, log, saved == nullptr ? none : *saved);
   const std::set<Epoch> examined = index.examined_by_this_version(end);
+  bool has_worked = false;
   for (std::vector<EpochNote> notes = index.notes({{}, end}); !notes.empty(); notes.pop_back()) {
     if (!notes.back().complete || examined.contains(notes.back().epoch)) continue;
     const std::vector<Epoch> epochs = window_epochs(notes);
     if (epochs.empty()) continue;
+    if (std::exchange(has_worked, false) && !may_go_on()) return false;  // Not after the last: it holds much memory.
     const auto& earlier = notes.back().alarms;
     const auto alarms = earlier ? examiner.revised(epochs, earlier->size()) : examiner.alarms_in(epochs);
     if (!alarms) continue;
     index.add_alarms(epochs.front(), *alarms);
-    if (!may_go_on()) return false;
+    has_worked = true;
   }
   log.throw_any_failure();
   return true;

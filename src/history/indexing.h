@@ -18,7 +18,7 @@ class LogUnreadable : public Error {
 };
 
 // Covers the epochs before `end`: first their verdicts and then their alarms, each from the newest back. It asks
-// `may_go_on` after each epoch's work. If told to stop it keeps what it has done, and returns false.
+// `may_go_on` between epochs. If told to stop it keeps what it has done, and returns false.
 // If a part of the archive cannot be read, it does all the rest and then throws LogUnreadable.
 bool update_index(
     Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,

@@ -1,5 +1,6 @@
 #include "node/committer.h"
 
+#include "base/large_chore.h"
 #include "base/thread_name.h"
 
 namespace driftway {
@@ -38,7 +39,8 @@ void Committer::work(const std::stop_token& stop) {
         store_.commit(request->writes);
         request->done.set_value(busy_for());
         on_done_(nullptr);
-      } else if (std::exchange(head_has_moved, false)) {
+      } else if (const std::unique_lock turn(large_chore, std::try_to_lock);
+                 turn && std::exchange(head_has_moved, false)) {
         store_.compact();
       }
     } catch (...) {

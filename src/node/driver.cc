@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/large_chore.h"
 #include "base/parallel.h"
 #include "base/random.h"
 #include "base/thread_name.h"
@@ -21,6 +22,7 @@ constexpr Seconds kShortestStall{1};  // About as long as a seal takes to reach 
 constexpr Seconds kLongestSubmissionWait{5};
 constexpr Milliseconds kBetweenLooksForStop{50};
 constexpr std::size_t kMostWaitingSubmissions = 16;
+constexpr std::size_t kLargeStateBytes = 8 << 20;
 constexpr Seconds kShortestSleep{5};
 
 // Unlike steady time, it counts while the machine is suspended.
@@ -165,11 +167,20 @@ std::optional<Admission> Driver::step(Event event) {
   if (source) guests_.set_place(*source, effects.link_has_place);
   ++counters_["steps"];
   view_due_at_ = view_checked_at_ + kLongestViewLag;
+  for (const auto& [key, value] : effects.writes) {
+    if (key.table == Table::kState && value && value->size() >= kLargeStateBytes) large_state_ = key;
+  }
   commits_.add(effects);
   advance_commits();
 
   for (const Endpoint& remote : effects.dials) environment_.links->dial(remote);
-  for (Job& job : effects.jobs) (job.judges ? judgings_ : jobs_).send(std::move(job));
+  for (Job& job : effects.jobs) {
+    if (large_state_ && !job.judges) {
+      held_jobs_.push_back(std::move(job));
+    } else {
+      (job.judges ? judgings_ : jobs_).send(std::move(job));
+    }
+  }
   if (effects.probe_plan) probes_->start(std::move(*effects.probe_plan));
   for (const std::string& notice : effects.notices) spdlog::info("{}", notice);
   for (const std::string& warning : effects.warnings) spdlog::warn("{}", warning);
@@ -195,6 +206,10 @@ void Driver::advance_commits() {
 void Driver::end_commit() {
   commits_.end_commit(commit_.get());
   ++counters_["store_commits"];
+  if (large_state_ && !commits_.is_unsynced(*large_state_)) {
+    large_state_.reset();
+    for (Job& job : std::exchange(held_jobs_, {})) jobs_.send(std::move(job));
+  }
   if (committing_) {
     const std::lock_guard lock(view_mutex_);
     published_ = *std::exchange(committing_, {});
@@ -207,6 +222,8 @@ void Driver::work(Channel<Job>& queue, const std::stop_token& stop) {
   while (std::optional<Job> job = queue.receive(stop)) {
     std::exception_ptr cause;
     try {
+      const std::unique_lock turn(large_chore, std::try_to_lock);  // It waits for no chore, and none begins meanwhile.
+      if (job->judges) make_room_();
       post((*job)());
     } catch (...) {
       cause = std::current_exception();

@@ -36,6 +36,8 @@ class Driver final : private LinkHandler {
 
   // Adds to the view's counters. Call it before `run`; `source` must work until that returns.
   void add_counters(std::function<std::map<std::string, std::uint64_t>()> source);
+  // Before `begin` too. It is called on each thread that is about to judge.
+  void before_judging(std::function<void()> make_room) { make_room_ = std::move(make_room); }
 
  private:
   using Task = std::function<void()>;
@@ -84,11 +86,14 @@ class Driver final : private LinkHandler {
   GuestLane guests_;
   Channel<Job> jobs_;
   Channel<Job> judgings_;
+  std::optional<Key> large_state_;  // While it is packed for the disk, the next schedule is not drawn beside it:
+  std::vector<Job> held_jobs_;      // each takes over a kilobyte a relay.
   std::atomic<std::size_t> waiting_submissions_ = 0;
   std::atomic<bool> has_stopped_ = false;
 
   std::map<std::string, std::uint64_t> counters_;
   std::vector<std::function<std::map<std::string, std::uint64_t>()>> counter_sources_;
+  std::function<void()> make_room_ = [] {};
   mutable std::mutex view_mutex_;
   Snapshot published_;
   std::optional<Snapshot> committing_;  // What will be true of the store after the commit under way.

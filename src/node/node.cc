@@ -94,6 +94,7 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            [&driver](RestartRecord record) { return driver.endorse(std::move(record)); }};
   const auto ledger_keeper =
       config.public_http.empty() ? std::jthread() : std::jthread(keep_refresh_files, std::cref(sources));
+  driver.before_judging([shelf = sources.accounts] { shelf->make_room(0); });
   const std::jthread sweeper(sweep_memory, std::cref(sources));
 
   HttpLimits limits{.bytes_per_second = config.http_mbit * kBytesPerMegabit};

@@ -4,7 +4,6 @@
 
 #include <ctime>
 
-#include "api/accounts.h"
 #include "base/thread_name.h"
 
 #include "node/rest.h"
@@ -20,10 +19,7 @@ void sweep_memory(const std::stop_token& stop, const ApiSources& sources) {
   constexpr std::clock_t kWorkBetweenTrims = CLOCKS_PER_SEC / 10;
   std::clock_t trimmed_at = 0;
   for (bool is_busy = true; rest(stop, is_busy ? kWhileBusy : kWhileIdle);) {
-    const Now now = sources.clock.now();
-    const bool has_dropped = needs_room_to_judge(sources.network->genesis, *sources.view(), now.wall)
-                                 ? sources.accounts->drop_idle(now.steady, {})
-                                 : sources.accounts->drop_idle(now.steady);
+    const bool has_dropped = sources.accounts->drop_idle(sources.clock.now().steady);
     is_busy = std::clock() - trimmed_at >= kWorkBetweenTrims;
     if (!is_busy && !has_dropped) continue;
     malloc_trim(0);

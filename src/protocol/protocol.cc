@@ -256,7 +256,8 @@ NodeView Node::view() const {
                 .peers = peers_.all().size(),
                 .waiting_changes = local_.waiting_changes.size(),
                 .counters = outbox_.counters,
-                .context = context_};
+                .context = context_,
+                .explain_again = local_.explain_again};
   if (open_) open_->describe(view);
   tables_.describe(view);
   if (const std::size_t epochs = retention_.to_hand_over().size(); epochs != 0) {

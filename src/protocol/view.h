@@ -60,7 +60,8 @@ struct NodeView {
   std::optional<DirectoryDates> directory_dates;  // Likewise. Only a signed directory has any.
   std::optional<Seconds> disk_hangs_for;          // Likewise.
   std::map<std::string, std::uint64_t> counters;  // Since the start, named as metrics are.
-  std::weak_ptr<const Context> context;  // Of `epoch`, until the node moves on. It spares a chore reading it again.
+  std::weak_ptr<const Context> context;     // Of `epoch`, until the node moves on. It spares a chore reading it again.
+  std::pair<Epoch, Explain> explain_again;  // Of the last complete epoch that this run judged: see Assessment.
   // The newest table, if this run has taken it on its seal. The node may have yet to judge its epoch.
   std::shared_ptr<const client::SealedTable> table;
   SteadyTime table_taken_at;

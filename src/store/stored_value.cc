@@ -55,11 +55,14 @@ Bytes pack_value(const Key& key, ByteView value) {
   if (value.size() < kSmallestCompressedBytes || key.table == Table::kJournal) return packed(key, Form::kPlain, value);
   const auto [form, columns] = rearranged(key, value);
   const ByteView source = columns.empty() ? value : ByteView(columns);
-  Bytes compressed(value.size() - value.size() / 32);  // Compression that saves less than this fails.
+  constexpr std::size_t kHead = sizeof(Digest) + 1;        // It is filled in last, since a copy would take megabytes.
+  Bytes stored(kHead + value.size() - value.size() / 32);  // Compression that saves less than this fails.
   const std::size_t size =
-      ZSTD_compress(compressed.data(), compressed.size(), source.data(), source.size(), kCompressionLevel);
+      ZSTD_compress(&stored[kHead], stored.size() - kHead, source.data(), source.size(), kCompressionLevel);
   if (ZSTD_isError(size) != 0) return packed(key, Form::kPlain, value);
-  return packed(key, form, {compressed.data(), size});
+  stored.resize(kHead + size);
+  std::ranges::copy(encode(checksum(key, form, ByteView(stored).subspan(kHead)), form), stored.begin());
+  return stored;
 }
 
 Bytes unpack_value(const Key& key, ByteView stored, std::uint8_t format) {

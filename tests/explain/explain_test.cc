@@ -9,6 +9,7 @@
 #include "history/indexing.h"
 #include "http/client/url_text.h"
 #include "http/json.h"
+#include "log/judging.h"
 #include "tests/api/served_log.h"
 #include "tests/log/chain.h"
 #include "tests/support/fixtures.h"
@@ -663,6 +664,24 @@ TEST_F(ExplainTest, AVeryLargeEpochIsNotJudgedAgainAroundTheClose) {
     view.closes_at = clock.now().wall + Seconds{to_close};
     EXPECT_EQ(Api(sources, Audience::kLocal).answer({.target = path("x")}).status, status) << to_close;
   }
+}
+
+TEST_F(ExplainTest, TheEpochThatTheNodeHasJudgedIsExplainedFromItsNotesEvenAroundTheClose) {
+  const Context judged(chain.network, chain.archive.load<State>(Table::kState, {1}).value());
+  const Body body = chain.archive.load<Block>(Table::kBlock, {1}).value().body;
+  std::vector<Json> expected;
+  for (const Relay& relay : judged.state.roster) expected.push_back(explain(relay.id()));
+
+  view.explain_again = {Epoch{1}, judgement_of(judged, measurements_of(judged, body)).judgement.explain_again};
+  view.roster_size = 100'000;
+  view.closes_at = clock.now().wall;
+  sources.accounts = std::make_shared<AccountsShelf>();
+  Api api(sources, Audience::kLocal);
+  for (auto each = expected.begin(); const Relay& relay : judged.state.roster) {
+    EXPECT_EQ(Json::parse(*api.answer({.target = path(relay.id())}).body), *each++);
+  }
+  close();
+  EXPECT_EQ(api.answer({.target = path("x", "2")}).status, kUnavailable);
 }
 
 TEST(MemoryLimit, IsTheLeastOfTheGroupsAboveTheProcess) {

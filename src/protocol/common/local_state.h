@@ -44,6 +44,7 @@ struct LocalState {
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
   std::optional<std::uint32_t> last_pledged_percent;
   std::shared_ptr<const client::SealedTable> table;  // The last that TableFlood took.
+  std::pair<Epoch, Explain> explain_again;           // Of the last complete epoch that this run judged.
 
   bool serves_table_of(Epoch epoch) const { return table && table->epoch() == epoch; }
   Epoch floor() const { return last_endorsed ? last_endorsed->first_epoch() : Epoch{}; }

@@ -294,6 +294,9 @@ struct StatePage {  // One that is shorter than kPageBytes is the last.
   Epoch epoch;
   std::uint32_t page = 0;
   Bytes bytes;
+
+  // Added to `page` if `bytes` is a zstd frame. Only states that release 0.4.0 cannot read are sent so.
+  static constexpr std::uint32_t kPacked = 1U << 31;
 };
 
 struct GetHoldings {

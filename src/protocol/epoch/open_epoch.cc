@@ -388,6 +388,7 @@ void OpenEpoch::commit_seal() {
   const Epoch epoch = statement.epoch;
   head.epoch = epoch + 1;
   if (statement.complete) head.last_complete = epoch;
+  if (statement.complete) local_.explain_again = {epoch, sealer_.explain_again()};
   guard_.on_sealed(*final_block_, outcome.next);
 
   outbox_.store(write_of(Table::kSeal, epoch, *sealer_.seal()));

@@ -30,6 +30,7 @@ void Sealer::begin(std::shared_ptr<const Block> final_block, const Precomputed& 
         outbox_.note_step("judged");
         if (ruling.complete) table_ = {ruling.table, ruling.table_bytes};
         ruling_ = std::move(ruling);
+        explain_again_ = judged.get().judgement.explain_again;
         if (const std::optional<std::string>& failure = judged.get().failure) {
           outbox_.count("rule_failures");
           outbox_.warn(fmt::format("epoch {} is incomplete, because the rules failed on it: {}. Please report this.",

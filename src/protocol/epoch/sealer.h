@@ -38,6 +38,7 @@ class Sealer {
   bool is_done() const { return outcome_ && seal_; }
   const Seal* seal() const { return seal_ ? &*seal_ : nullptr; }
   const RuledTable& table() const { return table_; }
+  const Explain& explain_again() const { return explain_again_; }  // See Assessment.
   Outcome& outcome() { return *outcome_; }
   Openings openings() const;
   void prepare_next_epoch();  // Drawing its schedule is slow, and nobody waits for that as they do for the seal.
@@ -67,6 +68,7 @@ class Sealer {
   std::shared_ptr<const Block> block_;
   std::optional<Ruling> ruling_;
   RuledTable table_;
+  Explain explain_again_;
   std::shared_ptr<const EncryptedShares> sum_;
   std::vector<SeatOpening> unverified_;
   bool verifying_ = false;

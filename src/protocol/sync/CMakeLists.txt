@@ -1,1 +1,1 @@
-driftway_library(protocol_sync driftway_format1 driftway_protocol_epoch)
+driftway_library(protocol_sync driftway_files driftway_format1 driftway_protocol_epoch)

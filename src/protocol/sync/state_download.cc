@@ -1,5 +1,6 @@
 #include "protocol/sync/state_download.h"
 
+#include "files/patch.h"
 #include "protocol/common/usual_sizes.h"
 
 namespace driftway {
@@ -56,6 +57,11 @@ bool StateDownload::take_from_helper(LinkId link, const StatePage& page) {
 
 bool StateDownload::on_message(LinkId link, const Message& message) {
   const auto* page = std::get_if<StatePage>(&message);
+  if (page != nullptr && page->page >= StatePage::kPacked) {
+    if (!checked_ || page->epoch != epoch_ || !(awaited_.contains(link) || helpers_.contains(link))) return false;
+    return on_message(
+        link, StatePage{page->epoch, page->page - StatePage::kPacked, apply_patch(page->bytes, {}, kPageBytes)});
+  }
   if (page != nullptr && take_from_helper(link, *page)) return false;
   if (!awaited_.contains(link)) return false;
   if (const auto* refusal = std::get_if<Unavailable>(&message); refusal != nullptr && refusal->epoch == epoch_) {

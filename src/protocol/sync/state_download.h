@@ -23,7 +23,7 @@ class StateDownload {
   // there.
   void ask_for_help(std::vector<LinkId> others);
 
-  bool on_message(LinkId link, const Message& message);  // Whether the state has become whole.
+  bool on_message(LinkId link, const Message& message);  // Whether the state has become whole. Throws Invalid.
 
   // When a page last came that earned its sender more time.
   SteadyTime gained_at() const { return gained_at_; }

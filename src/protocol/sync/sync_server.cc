@@ -1,5 +1,6 @@
 #include "protocol/sync/sync_server.h"
 
+#include "files/patch.h"
 #include "log/earlier_logs.h"
 #include "log/replay.h"
 
@@ -135,6 +136,9 @@ std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpo
   StatePage reply{request.epoch, number, wants_index ? encode(StateIndex::of(state)) : Bytes{}};
   if (wants_index) work_bytes_ += state.size();
   reply.bytes.insert(reply.bytes.end(), page.begin(), page.end());
+  if (!wants_index && State::electorate_hash_in(state)) {  // It saves a quarter.
+    reply = {request.epoch, number + StatePage::kPacked, make_patch(page, {})};
+  }
   if (page.size() < kPageBytes) paged_state_.reset();
   return reply;
 }

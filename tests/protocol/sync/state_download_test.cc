@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "files/patch.h"
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
@@ -104,6 +105,12 @@ TEST(StateDownload, HelpersShareALargeStateAndNoneCanHoldItUp) {
       const std::uint32_t number = get->page == GetState::kIndexAndFirstPage ? 0 : get->page;
       StatePage page{{}, number, page_of(state, number)};
       if (send.link == links[2]) page.bytes.back() ^= 1;
+      if (number % 2 == 1) {
+        page.page += StatePage::kPacked;
+        const StatePage too_long{{}, page.page, make_patch(Bytes(kPageBytes + 1), {})};
+        EXPECT_THROW(download.on_message(send.link, too_long), Invalid);
+        page.bytes = make_patch(page.bytes, {});
+      }
       is_whole |= download.on_message(send.link, page);
     }
   }
