@@ -10,8 +10,9 @@
 namespace driftway {
 namespace {
 
-constexpr std::uint32_t kTrials = 9;        // Odd, so that one outcome has the most.
-constexpr std::uint32_t kTrialsAtOnce = 3;  // More would be a crowd, which the rule treats otherwise.
+constexpr std::uint32_t kTrials = 9;  // Odd, so that one outcome has the most.
+constexpr std::uint32_t kTrialsAtOnce =
+    Survey::kMostNewcomers;  // More would be a crowd, which the rule treats otherwise.
 using Delays = std::array<Milliseconds, kTrialsAtOnce>;
 constexpr Delays kDelaysTried{Milliseconds{3}, Milliseconds{6}, Milliseconds{12}};
 constexpr std::size_t kWitnessesNamed = 10;

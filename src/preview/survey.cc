@@ -53,19 +53,25 @@ class Surveyor {
 
   void keep_pairs() {
     std::vector<Pair> pairs;
-    std::vector<std::uint32_t> entries;          // Of the epoch, in step with those.
-    for (const bool is_whole : {false, true}) {  // The later of two like pairs counts.
+    std::vector<std::uint32_t> entries;  // Of the epoch, in step with those.
+    std::vector<std::size_t> room(kept_.size(), kMostPartners - Survey::kMostNewcomers);
+    for (const bool is_whole : {true, false}) {
       for (const std::uint32_t relay : kept_) {
         for (std::uint32_t entry = schedule_.first[relay]; entry < schedule_.first[relay + 1]; ++entry) {
           const std::uint32_t partner = schedule_.partners[entry].value;
           if (is_whole != (rows_[partner] != Draw::kNobody) || (is_whole && partner < relay)) continue;
           const std::uint32_t other = is_whole ? rows_[partner] : stand_in(partner, relay);
-          if (other == Draw::kNobody) continue;
+          if (other == Draw::kNobody || room[rows_[relay]] == 0 || room[other] == 0) continue;
+          --room[rows_[relay]];
+          --room[other];
           pairs.push_back({rows_[relay], other});
           entries.push_back(entry);
         }
       }
     }
+    std::ranges::reverse(pairs);  // The later of two like pairs counts, and that is to be a whole one.
+    std::ranges::reverse(entries);
+
     const Schedule& schedule = survey_.draw.schedule = schedule_of(kept_.size(), pairs);
     survey_.measurements.resize(schedule.partners.size());
     for (std::size_t index = 0; const auto [a, b] : pairs) {

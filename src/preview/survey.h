@@ -25,6 +25,7 @@ struct JudgedEpoch {
 
 struct Survey {
   static constexpr std::size_t kUsualSample = 3000;
+  static constexpr std::uint32_t kMostNewcomers = 3;  // Every relay has room for so many more partners.
 
   explicit Survey(const JudgedEpoch& epoch, std::size_t sample = kUsualSample);
 
