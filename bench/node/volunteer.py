@@ -36,12 +36,11 @@ def options() -> argparse.Namespace:
     parser.add_argument("--crowd", type=path, default="build/bench/crowd")
     parser.add_argument("--relays", type=int, default=30_000)
     parser.add_argument("--nodes", type=int, default=3, help="of the crowd. Allow a core for each")
-    parser.add_argument("--rules", default="4")
+    parser.add_argument("--rules", default="5", help="release 0.4.0 needs 4")
     parser.add_argument("--seed", default="1", help="of the world")
     parser.add_argument("--epochs", type=int, default=3, help="before routes are used. The disk settles after 24")
     parser.add_argument("--epoch-seconds", type=int, help="by default, enough for an idle machine")
     parser.add_argument("--starts", type=int, default=1, help="how often to time a restart and a new node")
-    parser.add_argument("--commands", action="store_true", help="time the commands too")
     return parser.parse_args()
 
 
@@ -177,35 +176,12 @@ def measure_routes(node: Node) -> None:
         seconds = node.seconds_until_served(url)
         peaks.append(node.take_peak_megabytes())
         print(f"  {url[len(PUBLIC) :][:44]:44} {seconds:6.2f} s {peaks[-1]:5.0f} MB", flush=True)
+    show("explanation after the other routes", seconds, "s")
     last = last_sealed() + 2  # A whole epoch, with all that the routes have left in memory.
     Path(f"pause-in-{last + 1}").touch()
     node.await_seal(last)
     node.seconds_until(lambda: is_served(f"{LOCAL}/v1/epochs/{last}/alarms.csv", while_=(404,)))
     show("peak memory, every route used", max(*peaks, node.take_peak_megabytes()), "MB")
-
-
-def measure_commands(program: Path) -> None:
-    relay = Path("directory.csv").read_text().splitlines()[1].split(",")[0]
-    client = f"--checkpoint genesis --from {PUBLIC}"
-    for command in (
-        "status --config node.toml",
-        "doctor --config node.toml",  # It fails, since the crowd answers no probe.
-        f"explain --config node.toml {relay}",
-        f"history relay --config node.toml {relay}",
-        "history changes --config node.toml",
-        "history round-trips --config node.toml",
-        f"fetch --no-state {client}",
-        f"watch --once --state watched {client} --fleet directory.csv",
-        f"checkpoint --genesis genesis --node {PUBLIC} --out checkpoint",
-        "export --genesis genesis --data data --out exported",
-        "recompute --genesis genesis --file exported",
-    ):
-        began = time.monotonic()
-        with open("commands.log", "a") as log:
-            process = subprocess.Popen([program, *command.split()], stdout=subprocess.DEVNULL, stderr=log)
-        _, status, usage = os.wait4(process.pid, 0)
-        cost = f"{time.monotonic() - began:6.2f} s {usage.ru_maxrss * 1024 / 1e6:5.0f} MB"
-        print(f"  {command.split(' --')[0]:44} {cost}", "(failed)" if status else "", flush=True)
 
 
 def measure_disk(epochs: int) -> None:
@@ -225,8 +201,14 @@ def measure_disk(epochs: int) -> None:
 
 
 def measure_start(name: str, node: Node, relays: int) -> None:
-    line = line_megabytes()
-    show(name, node.seconds_until_served(f"{PUBLIC}/v1/epochs/latest/seal"), "s")
+    """The paused epoch has no pledges, so once it is due no node of version 5 calls anything `latest`."""
+    line, sealed, logged = line_megabytes(), last_sealed(), len(Path("node.log").read_text())
+
+    def is_level() -> bool:
+        has_caught_up = f"caught up with the network at epoch {sealed + 1}" in Path("node.log").read_text()[logged:]
+        return has_caught_up and is_served(f"{PUBLIC}/v1/epochs/{sealed}/seal", while_=(404, 429, 503))
+
+    show(name, node.seconds_until(is_level), "s")
     show("  CPU", node.cpu_seconds(), "s")
     show("  in", line_megabytes() - line, "MB")
     show("  peak memory", node.take_peak_megabytes(), "MB")
@@ -248,8 +230,6 @@ def main() -> None:
     node = Node(given.program, "--new")
     measure_epochs(node, given.epochs)
     measure_routes(node)
-    if given.commands:
-        measure_commands(given.program)
     node.check_and_stop(given.relays)
     for _ in range(given.starts):
         measure_start("restart", Node(given.program), given.relays)
