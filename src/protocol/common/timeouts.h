@@ -30,6 +30,8 @@ struct Timeouts {
   Milliseconds silence = std::max<Milliseconds>(5 * heartbeat / 2, Seconds{8});  // Then a link is taken for dead.
   Milliseconds linger = share(6, Seconds{60}, Seconds{1});  // An old link stays, for its far end to catch up over.
   Milliseconds longest_redial = share(8, Seconds{10}, Seconds{1});
+  Milliseconds longest_refusal =
+      share(6, Seconds{600}, Seconds{1});  // Before a node that has no room is dialled again.
   Milliseconds first_view = share(4, Seconds{4}, Seconds{1});
   Milliseconds longest_slow_view = share(8, Seconds{120});  // To which slow disks or lines can lengthen one.
   Milliseconds leaders_patience = first_view / 4;  // For fuller lists, or for the votes that finalize an earlier view.

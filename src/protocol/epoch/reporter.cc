@@ -166,6 +166,8 @@ void Reporter::advance(bool saw_the_epoch_begin) {
     outbox_.count("reports_sent_straight_to_members");
     peers_.link_to_members();
     watched_ |= checking_;
+  } else if (!checking_.empty()) {
+    peers_.leave_members();
   }
   checking_ = std::exchange(watched_, {});
   check_at_ = outbox_.now.steady + outbox_.timeouts.report_progress;

@@ -5,12 +5,15 @@ namespace {
 
 constexpr Milliseconds kFirstWait{200};
 constexpr int kMostDoublings = 8;
+constexpr int kDoublingsForARefusal = 4;  // The first may be a crash. A large host pays a handshake for each other.
+constexpr int kMostRefusals = 4;
 
 }  // namespace
 
 void Dialler::reach(const Endpoint& endpoint) {
   Attempts& attempts = attempts_[endpoint];
-  if (attempts.dialling || (attempts.failures > 0 && outbox_.now.steady < attempts.not_before)) return;
+  const SteadyTime not_before = std::max(attempts.not_before, attempts.refused_until);
+  if (attempts.dialling || (attempts.failures > 0 && outbox_.now.steady < not_before)) return;
   attempts.dialling = true;
   if (!attempts.unanswered_since) attempts.unanswered_since = outbox_.now.steady;
   outbox_.effects.dials.push_back(endpoint);
@@ -27,7 +30,26 @@ void Dialler::on_lost(const Endpoint& endpoint) {
   const Milliseconds wait = std::min(kFirstWait * (1 << attempts.failures), outbox_.timeouts.longest_redial);
   attempts.dialling = false;
   attempts.failures = std::min(attempts.failures + 1, kMostDoublings);
-  attempts.not_before = outbox_.now.steady + wait / 2 + Milliseconds(outbox_.random.below(wait.count() / 2));
+  attempts.not_before = after_about(wait);
+}
+
+void Dialler::on_closed_by_peer(const Endpoint& endpoint, Milliseconds lasted) {
+  Attempts& attempts = attempts_[endpoint];
+  attempts.refusals = lasted < outbox_.timeouts.request ? std::min(attempts.refusals + 1, kMostRefusals) : 0;
+  if (attempts.refusals <= 1) return;
+  attempts.refused_until = after_about(
+      std::min(kFirstWait * (1 << kDoublingsForARefusal * (attempts.refusals - 1)), outbox_.timeouts.longest_refusal));
+}
+
+void Dialler::forget_refusals() {
+  for (auto& [endpoint, attempts] : attempts_) {
+    attempts.refusals = 0;
+    attempts.refused_until = {};
+  }
+}
+
+SteadyTime Dialler::after_about(Milliseconds wait) {
+  return outbox_.now.steady + wait / 2 + Milliseconds(outbox_.random.below(wait.count() / 2));
 }
 
 const Dialler::Attempts& Dialler::attempts_at(const Endpoint& endpoint) const {

@@ -18,6 +18,10 @@ class Dialler {
   void on_opened(const Endpoint& endpoint) { attempts_[endpoint].dialling = false; }
   void on_working(const Endpoint& endpoint);  // The far end has finished its handshake.
   void on_lost(const Endpoint& endpoint);     // The dial failed, or the link closed.
+  // After `on_lost`: the far end closed a working link. If it did so at once it has no room, and it will have no more
+  // until places are drawn again.
+  void on_closed_by_peer(const Endpoint& endpoint, Milliseconds lasted);
+  void forget_refusals();  // A new epoch.
   void forget_all_but(const std::set<Endpoint>& wanted);
 
   // Those of the preferred family, and the others too while none of those answers. Routes come late, go, or lead
@@ -30,9 +34,12 @@ class Dialler {
     bool dialling = false;
     int failures = 0;
     SteadyTime not_before;
+    int refusals = 0;  // In a row.
+    SteadyTime refused_until;
     std::optional<SteadyTime> unanswered_since;
   };
 
+  SteadyTime after_about(Milliseconds wait);
   const Attempts& attempts_at(const Endpoint& endpoint) const;
 
   Outbox& outbox_;

@@ -1,6 +1,13 @@
 #include "protocol/peers/link_plan.h"
 
+#include "protocol/peers/room.h"
+
 namespace driftway {
+namespace {
+
+constexpr std::size_t kLeastShortcuts = 2;
+
+}  // namespace
 
 void LinkPlan::enter() {
   member_shortcuts_.clear();
@@ -15,13 +22,16 @@ LinkPlan::Search LinkPlan::seek(std::vector<Contact> contacts) {
   return search;
 }
 
+// To no more than the committee would have room for if every node did so.
 void LinkPlan::link_to_members(Random& random) {
   member_shortcuts_.clear();
   for (const auto& [seat, contact] : overlay_.seats()) {
     if (overlay_.is_likely(contact)) member_shortcuts_.push_back(contact);
   }
   random.shuffle(member_shortcuts_);
-  member_shortcuts_.resize(std::min(member_shortcuts_.size(), kNeighbours));
+  const Context& context = overlay_.context();
+  const std::size_t share = kMostGuests * context.keys.size() / context.peers.size();
+  member_shortcuts_.resize(std::min(member_shortcuts_.size(), std::clamp(share, kLeastShortcuts, kNeighbours)));
 }
 
 // A node that is linked at one of its endpoints is wanted at that one alone.

@@ -17,6 +17,7 @@ class LinkPlan {
 
   // As their namesakes in Peers.
   void link_to_members(Random& random);
+  void leave_members() { member_shortcuts_.clear(); }
   Search seek(std::vector<Contact> contacts);
   void canvass(Claim claim) { canvassed_ = std::move(claim); }
 

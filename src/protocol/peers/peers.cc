@@ -29,6 +29,7 @@ void Peers::enter(std::shared_ptr<const Context> context) {
   entered_at_ = outbox_.now.steady;
   overlay_ = Overlay(std::move(context), settings_, overlay_.directory(), random_key(outbox_.random));
   link_plan_.enter();
+  dialler_.forget_refusals();
   let_us_down_.clear();
   roll_call_.forget();
   handshake_.enter();
@@ -67,14 +68,25 @@ void Peers::on_opened(const LinkOpened& opened) {
   if (const std::optional<LinkId> surplus = surplus_handshake(peers_)) close(*surplus);
 }
 
+// A member always has room for another.
 void Peers::on_closed(LinkId link) {
-  const auto gone = peers_.extract(link);
-  if (gone && gone.mapped().dialled) dialler_.on_lost(*gone.mapped().via);
+  const auto gone = forget(link);
+  if (!gone) return;
+  const Peer& peer = gone.mapped();
+  if (peer.dialled && peer.progress && (peer.seats.empty() || !overlay_.roles().is_member())) {
+    dialler_.on_closed_by_peer(*peer.via, outbox_.now.steady - peer.greeted_at);
+  }
 }
 
 void Peers::close(LinkId link) {
   outbox_.effects.closes.push_back(link);
-  on_closed(link);
+  forget(link);
+}
+
+PeerTable::node_type Peers::forget(LinkId link) {
+  auto gone = peers_.extract(link);
+  if (gone && gone.mapped().dialled) dialler_.on_lost(*gone.mapped().via);
+  return gone;
 }
 
 void Peers::on_behalf_of(LinkId link, const std::function<void()>& work) {

@@ -14,8 +14,9 @@ class Peers {
 
   void set_directory(std::shared_ptr<const Directory> directory) { overlay_.set_directory(std::move(directory)); }
 
-  void enter(std::shared_ptr<const Context> context);  // A new epoch.
-  void link_to_members();                              // For this epoch: the overlay is not carrying our reports.
+  void enter(std::shared_ptr<const Context> context);   // A new epoch.
+  void link_to_members();                               // To a few new ones: the overlay is not carrying our reports.
+  void leave_members() { link_plan_.leave_members(); }  // It has carried them.
   // Asks for links outside the overlay, for as long as the caller keeps the result.
   using Search = LinkPlan::Search;
   [[nodiscard]] Search seek(std::vector<Contact> contacts);
@@ -83,6 +84,7 @@ class Peers {
  private:
   void on_progress(LinkId link, Peer& peer, const Progress& progress);
   void close(const std::vector<LinkId>& links);
+  PeerTable::node_type forget(LinkId link);
   void make_room();
   void look_further();
   void maintain();

@@ -138,6 +138,17 @@ void RollCall::on_answer(const SeatAnswer& answer) {
       route.made_at};
 }
 
+// Each seat that a call is passed to spends a turn on it. So that all members together fill no seat's queue, each
+// passes on outsiders' calls no faster than one queue empties.
+bool RollCall::must_wait(LinkId caller) const {
+  return outbox_.now.steady < outsiders_turn_at_ && is_outsiders(caller, waiting_.at(caller));
+}
+
+bool RollCall::is_outsiders(LinkId caller, const CallSeats& call) const {
+  return peers_.overlay().roles().is_member() && !peers_.all().at(caller).progress->member && call.steps_left > 0 &&
+         !is_for_twins(call.nonce);
+}
+
 // Members' calls come first, and each link has an equal chance however often it calls.
 void RollCall::advance(const Progress& own) {
   if (!std::exchange(is_needed_, false)) call_at_.reset();
@@ -149,6 +160,7 @@ void RollCall::advance(const Progress& own) {
   std::erase_if(waiting_, [this](const auto& call) { return !peers_.all().contains(call.first); });
   std::vector<LinkId> callers;
   std::ranges::copy(std::views::keys(waiting_), std::back_inserter(callers));
+  std::erase_if(callers, [this](LinkId caller) { return must_wait(caller); });
   if (callers.empty()) return;
   outbox_.random.shuffle(callers);
   const LinkId next =
@@ -171,6 +183,7 @@ void RollCall::serve(LinkId link, CallSeats call, const Progress& own) {
   if (call.steps_left == 0 || call.wanted.empty()) return;
   if (!routes_.emplace(call.nonce, Route{link, call.wanted, outbox_.now.steady}).second) return;
 
+  const bool is_rationed = is_outsiders(link, call);
   std::vector<LinkId> links = onward_links();
   std::erase(links, link);
   std::map<LinkId, CallSeats> onward;
@@ -185,6 +198,8 @@ void RollCall::serve(LinkId link, CallSeats call, const Progress& own) {
     onward[links.front()] = call;
   }
   for (const auto& [next, passed] : onward) outbox_.send(next, passed);
+  if (is_rationed)
+    outsiders_turn_at_ = outbox_.now.steady + std::ssize(onward) * outbox_.timeouts.request / kCallsServed;
 }
 
 }  // namespace driftway

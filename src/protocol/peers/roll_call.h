@@ -53,6 +53,8 @@ class RollCall {
   bool is_fresh(SteadyTime made_at) const;
   std::vector<LinkId> onward_links() const;
   void send_call(LinkId link, const Digest& nonce, const Bitmap& wanted, std::uint8_t steps);
+  bool is_outsiders(LinkId caller, const CallSeats& call) const;
+  bool must_wait(LinkId caller) const;
   void serve(LinkId link, CallSeats call, const Progress& own);
   void on_answer(const SeatAnswer& answer);
 
@@ -70,6 +72,7 @@ class RollCall {
   SteadyTime answered_at_;
   int calls_put_off_ = 0;
   SteadyTime serve_at_;
+  SteadyTime outsiders_turn_at_;
   SteadyTime call_linked_at_;
   std::map<LinkId, SteadyTime> serve_at_once_from_;
 };

@@ -7,7 +7,6 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kMostGuests = 128;
 constexpr std::size_t kMostHandshakes = 256;
 constexpr std::size_t kMostPlaces = 576;  // With the guests and the handshakes, fewer than the listener takes.
 

@@ -6,6 +6,8 @@
 
 namespace driftway {
 
+inline constexpr std::size_t kMostGuests = 128;
+
 void draw_lots(Peer& peer, const Digest& secret);  // The same addresses get the same lots, until the secret changes.
 
 // A key or a seat gives a place to one link, the newest, however many it is proven on.

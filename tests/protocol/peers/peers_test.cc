@@ -200,6 +200,80 @@ TEST_F(FloodTest, ThatOneNodeInAHundredWithstandsLeavesANodeWithoutRelaysItsNeig
   EXPECT_GE(guest.all().size(), kNeighbours);
 }
 
+TEST_F(PeersTest, AHostWithoutRoomIsDialledRarelyUntilTheNextEpoch) {
+  const Endpoint full = peers.overlay().draws().front().front();
+  const Peers::Search search = peers.seek({{full}});
+  const auto dials_in = [&](int seconds) {
+    int dials = 0;
+    for (; seconds > 0; --seconds) {
+      outbox.begin({{}, outbox.now.steady + Seconds{1}});
+      peers.advance({});
+      if (std::ranges::count(outbox.end().dials, full) == 0) continue;
+      const LinkId link{++links_used};
+      peers.on_opened({link, full});
+      peers.on_message(link, Hello{.network = context->network->id, .session = link.value});
+      peers.on_message(link, Progress{});
+      peers.on_closed(link);
+      ++dials;
+    }
+    return dials;
+  };
+  EXPECT_LT(dials_in(3000), 15);
+  peers.enter(context);
+  EXPECT_GE(dials_in(4), 1);
+}
+
+// With 30,000 relays and 256 seats there are 117 to a seat.
+TEST_F(PeersTest, ANodeOfALargeNetworkIsTheGuestOfTwoMembersUntilItsReportHasSpread) {
+  const NodeSettings small{.relays = {{key_of(0), description_of(0)}}};
+  Peers own(outbox, small, context);
+  ASSERT_FALSE(own.overlay().roles().is_member());
+  const auto members_dialled = [&] {
+    outbox.begin({{}, outbox.now.steady + Seconds{100}});
+    own.advance({});
+    const std::vector<Endpoint> dials = outbox.end().dials;
+    for (const Endpoint& endpoint : dials) own.on_dial_failed(endpoint);
+    return std::ranges::count_if(own.overlay().seats(),
+                                 [&](const auto& seat) { return std::ranges::count(dials, seat.second.front()) != 0; });
+  };
+  own.link_to_members();
+  EXPECT_EQ(members_dialled(), 2);
+  own.leave_members();
+  EXPECT_EQ(members_dialled(), 0);
+}
+
+TEST_F(PeersTest, OutsidersCallsFromAllMembersTogetherDoNotFillASeatsQueue) {
+  constexpr std::uint32_t kSeats = 40;
+  constexpr int kSeconds = 100;
+  const auto seated = std::make_shared<const Network>(small_genesis(kSeats, kSeats));
+  const auto all_seated = std::make_shared<const Context>(seated, first_state(seated->genesis));
+  const NodeSettings one{.relays = {{key_of(0), description_of(0)}}};
+  Peers own(outbox, one, all_seated);
+  for (std::uint32_t relay = 1; relay <= kSeats; ++relay) {  // The last has no seat.
+    const LinkId link{relay};
+    own.on_opened({link});
+    own.on_message(link, Hello{.network = seated->id, .session = relay});
+    const LinkProof proof{own.all().at(link).challenge, description_of(0).peer_endpoint(kIpv4).value()};
+    const auto proven = Signed<LinkProof>::by(key_of(relay), all_seated->scope(Purpose::kLink), proof);
+    own.on_message(link, Identify{key_of(relay).public_key(), {}, proven});
+  }
+  CallSeats call{.steps_left = 1};
+  for (std::uint32_t seat = 0; seat < kSeats; ++seat) call.wanted.add(seat);
+  std::size_t passed_to_one = 0;
+  for (int tenth = 0; tenth < 10 * kSeconds; ++tenth) {
+    outbox.begin({{}, outbox.now.steady + Milliseconds{100}});
+    for (std::uint32_t relay = 1; relay <= kSeats; ++relay) own.on_message({relay}, Progress{.member = true});
+    call.nonce = outbox.random.digest();
+    own.on_message({kSeats}, call);
+    own.advance({});
+    passed_to_one += std::ranges::count_if(outbox.end().sends, [](const Send& send) {
+      return send.link == LinkId{1} && std::holds_alternative<CallSeats>(decode<Message>(*send.message));
+    });
+  }
+  EXPECT_GT(passed_to_one, 10);
+  EXPECT_LE((kSeats - 1) * passed_to_one, 9 * kSeconds);  // A queue takes eight a second.
+}
+
 TEST_F(PeersTest, ACrowdThatNeverGreetsDoesNotCutShortTheHandshakeOfAnotherProvider) {
   peers.on_opened({.link = {0}, .from = parse_ip("192.0.2.1")});
   for (std::uint64_t guest = 1; guest < 600; ++guest) peers.on_opened({.link = {guest}});
