@@ -161,8 +161,9 @@ void Host::end_step() {
   for (Job& job : effects.jobs) jobs_.at(job.judges ? Core::kJudging : Core::kJobs).push_back(std::move(job));
   for (const std::string& notice : effects.notices) reading.log += notice + '\n';
   for (const std::string& warning : effects.warnings) reading.log += warning + '\n';
-  const auto holds = [this](Table table) { return site.store.values.contains({table, eve_.context->epoch()}); };
-  if (!reading.sealed_at && holds(Table::kSeal)) reading.serves_at = reading.sealed_at = now_ + kSyncTime;
+  const auto holds = [this](const Key& key) { return site.store.values.contains(key); };
+  if (!reading.serves_at && holds({Table::kTable})) reading.serves_at = now_ + kSyncTime;
+  if (!reading.sealed_at && holds({Table::kSeal, eve_.context->epoch()})) reading.sealed_at = now_ + kSyncTime;
 }
 
 void Host::add_to(std::string_view amount, double more) {

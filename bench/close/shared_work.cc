@@ -6,6 +6,8 @@
 #include <unordered_map>
 
 #include "base/cpu_time.h"
+#include "client/bundle.h"
+#include "client/table_update.h"
 #include "log/judging.h"
 #include "log/openings.h"
 #include "log/outcome.h"
@@ -20,6 +22,7 @@ constexpr Microseconds kSignatureCheck{55};
 
 const Eve* the_eve = nullptr;
 Nanoseconds judging_time;
+client::TableUpdate last_table;
 thread_local Nanoseconds charged;
 
 std::uint64_t last_word(ByteView bytes) {
@@ -70,11 +73,6 @@ auto free_of_charge(Compute compute) {
 
 }  // namespace
 
-void share_work(const Eve& eve, const Plan& plan) {
-  the_eve = &eve;
-  judging_time = std::chrono::round<Nanoseconds>(std::chrono::duration<double>(plan.judging_seconds));
-}
-
 Nanoseconds work_so_far() { return thread_cpu_time() + charged; }
 
 // Declares real_NAME and shared_NAME. A member function takes its object first.
@@ -100,7 +98,19 @@ DIVERT(measurements, "_ZN8driftway15measurements_ofERKNS_7ContextERKNS_9BySectio
 DIVERT(judgement, "_ZN8driftway12judgement_ofERKNS_7ContextERKSt6vectorINS_9RoundTripESaIS4_EE", decltype(judgement_of));
 DIVERT(ruling, "_ZN8driftway7rule_onERKNS_7ContextERKNS_5BlockENS_10AssessmentE", Ruling(const Context&, const Block&, Assessment));
 DIVERT(outcome, "_ZN8driftway8concludeERKNS_7ContextERKNS_6HeaderENS_6RulingERKNS_6OpaqueINS_9DigestTagELm32EEE", decltype(conclude));
+DIVERT(aggregate, "_ZN8driftway13AggregateSeal2ofERKNS_4SealERKSt6vectorINS_6OpaqueINS_12PublicKeyTagELm32EEESaIS7_EE", AggregateSeal(const Seal&, const CommitteeKeys&));
+DIVERT(seal, "_ZNK8driftway13AggregateSeal5checkERKNS_6OpaqueINS_9DigestTagELm32EEERKSt6vectorINS1_INS_12PublicKeyTagELm32EEESaIS8_EE", void(const AggregateSeal*, const NetworkId&, const CommitteeKeys&));
+DIVERT(table, "_ZN8driftway6client10load_tableERKNS_7ArchiveENS_6NumberINS_8EpochTagEjEE", decltype(client::load_table));
+DIVERT(update_to, "_ZN8driftway6client9update_toEPKNS0_11TableUpdateESt6vectorIhSaIhEE", decltype(client::update_to));
+DIVERT(update_by, "_ZN8driftway6client9update_byEPKNS0_11TableUpdateERKNS0_11RefreshFileE", decltype(client::update_by));
 // clang-format on
+
+void share_work(const Eve& eve, const Plan& plan) {
+  the_eve = &eve;
+  judging_time = std::chrono::round<Nanoseconds>(std::chrono::duration<double>(plan.judging_seconds));
+  const Epoch last = eve.context->epoch() - 1;
+  last_table = {last, encode(real_table(eve.log, last).value())};
+}
 
 // A node pays for the next epoch's context, but never gets it, and so stays in the sealed epoch.
 std::shared_ptr<const Context> shared_context(std::shared_ptr<const Network> /*network*/, State state) {
@@ -179,7 +189,7 @@ Ruling shared_ruling(const Context& context, const Block& block, Assessment /*ju
     Judged judged = free_of_charge([&] { return real_judgement(context, real_measurements(context, block.body)); });
     return real_ruling(context, block, std::move(judged.judgement));
   });
-  return {whole.complete, encode(std::bit_cast<std::uint64_t>(&whole)), {}, whole.table};
+  return {whole.complete, encode(std::bit_cast<std::uint64_t>(&whole)), {}, whole.table, whole.table_bytes};
 }
 
 Outcome shared_outcome(const Context& context, const Header& header, Ruling ruling, const Digest& beacon) {
@@ -191,6 +201,29 @@ Outcome shared_outcome(const Context& context, const Header& header, Ruling ruli
     return outcome;
   });
   return {whole.statement, {}, {.epoch = whole.next.epoch}};
+}
+
+AggregateSeal shared_aggregate(const Seal& seal, const CommitteeKeys& keys) {
+  return remembered(0, [&] { return real_aggregate(seal, keys); });
+}
+
+void shared_seal(const AggregateSeal* seal, const NetworkId& network, const CommitteeKeys& keys) {
+  remembered(0, [&] {
+    real_seal(seal, network, keys);
+    return true;
+  });
+}
+
+// A node that has run for an epoch has it at hand.
+std::optional<Verdict> shared_table(const Archive& /*archive*/, Epoch /*epoch*/) { return Verdict{}; }
+
+std::shared_ptr<const client::TableUpdate> shared_update_to(const client::TableUpdate* /*base*/, Bytes table) {
+  return remembered(0, [&] { return real_update_to(&last_table, std::move(table)); });
+}
+
+std::shared_ptr<const client::TableUpdate> shared_update_by(const client::TableUpdate* /*base*/,
+                                                            const client::RefreshFile& file) {
+  return remembered(0, [&] { return real_update_by(&last_table, file); });
 }
 
 }  // namespace driftway::bench
