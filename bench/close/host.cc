@@ -31,7 +31,7 @@ const std::string& kind_of(const Bytes& message) {
 
 // A colluder offers everything, and asks for all that an honest node would.
 bool colluders_send(std::string_view kind) {
-  constexpr std::array kOthers{"Hello", "Identify", "ProveKeys", "Progress", "Want", "Subscribe", "CallSeats"};
+  constexpr std::array kOthers{"Hello", "Identify", "ProveKeys", "Progress", "Want", "CallSeats"};
   return kind.starts_with("Get") || kind.starts_with("Have") || std::ranges::count(kOthers, kind) != 0;
 }
 

@@ -96,6 +96,7 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         sample.emplace_back(moment, Unavailable{outline->header.epoch});
         sample.emplace_back(moment, GetHoldings{outline->header.epoch});
         sample.emplace_back(moment, Subscribe{outline->header.epoch});
+        sample.emplace_back(moment, Parts{outline->header.hash()});
         sample.emplace_back(moment, GetStance{outline->header.epoch});
         sample.emplace_back(moment, Stance{outline->header.epoch, Stage::kClosed, {}, testing::first_slots(3)});
         sample.emplace_back(moment, Holdings{{{0b101}}, {{0b010}}});
@@ -107,7 +108,6 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
       }
       if (items != nullptr && items->topic.kind == Kind::kList) {
         sample.emplace_back(moment, shortened(items->epoch, items->parts));
-        sample.emplace_back(moment, shortened(items->epoch, items->parts, Digest{}));
       }
       sample.emplace_back(moment, std::move(message));
     }

@@ -173,12 +173,8 @@ struct GetDecision {
   Epoch epoch;
 };
 
-// Asks to be sent the epoch's Decision and its Sealed, each as soon as there is one. A block's Outline comes
-// once it is proposed, and its lists as Parts if they are small.
-struct Subscribe {
+struct Subscribe {  // Nodes of release 0.4.0 send it, and ask for what does not come. It is ignored.
   Epoch epoch;
-
-  static constexpr std::size_t kMostListBytes = 64'000;
 };
 
 // A block is sent as an outline, and then as the pieces that the receiver cannot make of what it holds.
@@ -204,7 +200,7 @@ struct ShortOutline {
   Outline outline;
   Seat leader;
 };
-struct Parts {  // A block's lists, for a subscriber.
+struct Parts {  // Likewise sent only by release 0.4.0, to its subscribers.
   Digest block;
   Body page;
 };
@@ -261,7 +257,7 @@ struct ShortLists {
 
   Epoch epoch;
   std::vector<Short> lists;
-  std::optional<Digest> block;  // For a subscriber, in place of Parts. Then each holding comes too.
+  std::optional<Digest> block;  // Of a block's lists, ahead of its outline. Then each holding comes too.
   std::vector<Bytes> holdings;
 
   static constexpr std::size_t kMostExpandedBytes = 8 << 20;

@@ -2,8 +2,6 @@
 
 #include "protocol/common/open_context.h"
 
-#include "protocol/peers/subscriptions.h"
-
 namespace driftway {
 
 void Candidates::restore(Block block) { remember(hold_block(std::move(block))); }
@@ -32,7 +30,6 @@ void Candidates::remember(std::shared_ptr<const Block> block) {
 }
 
 void Candidates::pursue(const std::vector<Digest>& wanted, Seat leader) {
-  ahead_.clear();
   std::erase_if(fetches_, [&](const auto& fetch) { return std::ranges::count(wanted, fetch.first) == 0; });
   for (const Digest& hash : wanted) {
     if (!is_lacking(hash) || invalid_.contains(hash)) continue;
@@ -44,49 +41,24 @@ void Candidates::pursue(const std::vector<Digest>& wanted, Seat leader) {
 void Candidates::pursue_final(const Digest& hash) {
   pursuing_final_ = true;
   std::erase_if(fetches_, [&](const auto& fetch) { return fetch.first != hash; });
-  if (auto whole = std::exchange(ahead_, {})[hash]) remember(std::move(whole));
   if (is_lacking(hash)) fetch(hash, {});
-  pushed_.clear();
-}
-
-// Its sender may have made it up, so one that is larger than usual waits until it is final.
-void Candidates::pursue_pushed() {
-  const std::size_t relays = context_->state.roster.size();
-  const std::size_t most_bytes = 2 * relays * kUsualReportBytes + kLargestMessageBytes;
-  std::set<Digest> newest;
-  for (const auto& [link, pushed] : pushed_) {
-    const Digest hash = pushed.outline.header.hash();
-    const bool is_usual = pushed.outline.header.relays == relays &&
-                          (!fetches_.contains(hash) || fetches_.at(hash).puzzle().bytes_added() <= most_bytes);
-    if (is_usual && pushed.lists.block == hash) newest.insert(hash);  // The lists come last.
-  }
-  std::erase_if(fetches_, [&](const auto& fetch) { return !newest.contains(fetch.first); });
-  for (const Digest& hash : newest) {
-    const bool is_new = ahead_.size() < 2 * Subscriptions::kMostBlocksAhead && ahead_.try_emplace(hash).second;
-    if (is_new || fetches_.contains(hash)) fetch(hash, {});
-  }
 }
 
 void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
   const auto [found, is_new] = fetches_.try_emplace(hash, outbox_, peers_, pool_, context_->epoch(), hash);
   BlockFetch& fetch = found->second;
   for (const auto& [link, pushed] : pushed_) {
-    if (!is_new || pushed.outline.header.hash() != hash) continue;
+    if (!is_new || pushed.header.hash() != hash) continue;
     std::optional<Block> block;
     peers_.on_behalf_of(link, [&] { block = fetch.begin_with(link, pushed); });
     if (block) return on_fetched(std::move(*block));
   }
-  fetch.advance(pursuing_final_ || ahead_.contains(hash), proposer);
+  fetch.advance(pursuing_final_, proposer);
 }
 
-void Candidates::on_pushed(LinkId link, const Message& message) {
-  if (pursuing_final_) return;
-  if (const auto* outline = std::get_if<Outline>(&message)) {
-    std::erase_if(pushed_, [this](const auto& other) { return !peers_.all().contains(other.first); });
-    pushed_[link] = {{outline->header, outline->slots}};
-  } else if (const auto* parts = std::get_if<Parts>(&message); parts != nullptr && pushed_.contains(link)) {
-    pushed_.at(link).lists = *parts;
-  }
+void Candidates::on_pushed(LinkId link, Outline outline) {
+  std::erase_if(pushed_, [this](const auto& other) { return !peers_.all().contains(other.first); });
+  pushed_[link] = std::move(outline);
 }
 
 void Candidates::on_message(LinkId link, const Message& message) {
@@ -101,10 +73,6 @@ void Candidates::on_fetched(Block block) {
   outbox_.note_step("block");
   const Digest hash = block.header.hash();
   fetches_.erase(hash);
-  if (ahead_.contains(hash)) {
-    ahead_[hash] = hold_block(std::move(block));
-    return;
-  }
   pursuing_final_ ? restore(std::move(block)) : check(std::move(block));
 }
 
@@ -114,7 +82,6 @@ std::shared_ptr<const Block> Candidates::find(const Digest& hash) const {
 }
 
 std::shared_ptr<const Block> Candidates::find_to_serve(const Digest& hash) const {
-  if (ahead_.contains(hash)) return ahead_.at(hash);
   return checking_.contains(hash) ? checking_.at(hash) : find(hash);
 }
 

@@ -24,12 +24,11 @@ class Candidates {
   // Each gives up on any other block. A final one was checked by a quorum, and is not checked again.
   void pursue(const std::vector<Digest>& wanted, Seat leader);
   void pursue_final(const Digest& hash);
-  // For a node without a seat, which cannot tell a real proposal. It holds such a block only once it is final.
-  void pursue_pushed();
+
   void on_message(LinkId link, const Message& message);
 
-  // From a leader or a subscription, ahead of the proposal or decision that names the block.
-  void on_pushed(LinkId link, const Message& message);
+  // From a leader, ahead of the proposal that names the block.
+  void on_pushed(LinkId link, Outline outline);
 
   std::shared_ptr<const Block> find(const Digest& hash) const;
   std::shared_ptr<const Block> find_to_serve(const Digest& hash) const;  // Also one that is being checked.
@@ -55,10 +54,9 @@ class Candidates {
   const Bitmap& valid_dealings_;
   bool pursuing_final_ = false;
   std::map<Digest, BlockFetch> fetches_;
-  std::map<LinkId, PushedBlock> pushed_;
+  std::map<LinkId, Outline> pushed_;
   std::pair<Digest, SteadyTime> last_gained_;  // It outlasts its fetch.
   std::map<Digest, std::shared_ptr<const Block>> checking_;
-  std::map<Digest, std::shared_ptr<const Block>> ahead_;  // By pursue_pushed. Null until it is whole.
   std::set<Digest> invalid_;
   std::map<Digest, std::shared_ptr<const Block>> held_;
   std::vector<Digest> order_;

@@ -39,7 +39,6 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       gossip_(outbox, peers, pool_, context_->epoch()),
       expander_(outbox, peers, pool_, gossip_),
       journal_(outbox, pool_, context_->epoch()),
-      subscriptions_(outbox, peers, context_->epoch()),
       publisher_(*context_, roles_, pool_, journal_, gossip_),
       cutoff_(*context_, roles_, outbox, peers, pool_, local.archive),
       guard_(*context_, roles_, local, outbox, pool_, cutoff_, publisher_, peers.roll_call()),
@@ -55,7 +54,7 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
                 dealer_.valid()),
       voter_(*context_, outbox, pool_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_),
       speculation_(context_, roles_, local, outbox, pool_, journal_, cutoff_, dealer_.valid()),
-      sealer_(context_, roles_, outbox, peers, publisher_, subscriptions_),
+      sealer_(context_, roles_, outbox, peers, publisher_),
       decision_requests_(outbox, peers) {
   outbox.step_times = {};
   for (Block& block : journal_.restore(local.archive)) candidates_.restore(std::move(block));
@@ -138,8 +137,7 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
     if (items->epoch == context.epoch()) on_items(link, *items);
   } else if (const auto* lists = std::get_if<ShortLists>(&message)) {
     if (lists->epoch != context.epoch()) return;
-    if (!lists->block) return on_expanded(expander_.on_short_lists(link, *lists));
-    if (may_push_blocks(link)) candidates_.on_pushed(link, expanded(*lists));
+    lists->block ? candidates_.on_message(link, message) : on_expanded(expander_.on_short_lists(link, *lists));
   } else if (const auto* pushed = std::get_if<ShortOutline>(&message)) {
     const Part* list = pool_.find({Kind::kList}, pushed->leader.value);
     if (list != nullptr && may_push_blocks(link)) candidates_.on_pushed(link, toggled_by(*list, pushed->outline));
@@ -149,11 +147,9 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
     finalization_ = finalization_of(*decision);
   } else if (const auto* endorsements = std::get_if<Endorsements>(&message)) {
     endorsements_.on_message(link, *endorsements);
-  } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
-    if (subscribe->epoch == context.epoch()) subscriptions_.add_subscriber(link);
   } else {
-    if (may_push_blocks(link)) candidates_.on_pushed(link, message);
-    if (std::holds_alternative<Outline>(message)) subscriptions_.on_outline(link);
+    const auto* outline = std::get_if<Outline>(&message);
+    if (outline != nullptr && may_push_blocks(link)) candidates_.on_pushed(link, *outline);
     decision_requests_.on_message(link, message);
     candidates_.on_message(link, message);
     sealer_.on_message(link, message);
@@ -172,7 +168,7 @@ void OpenEpoch::on_directory_changed() {
 
 bool OpenEpoch::may_push_blocks(LinkId link) const {
   const auto leads = [&](View view) { return peers_.all().at(link).seats.has(context_->leader(view).value); };
-  return subscriptions_.is_source(link) || leads(voter_.view()) || leads(voter_.view() + 1);
+  return leads(voter_.view()) || leads(voter_.view() + 1);
 }
 
 // A list's signer claims to hold what it names, so no announcement is waited for. A peer that only passes the list on
@@ -281,6 +277,21 @@ void OpenEpoch::dispatch_arrivals() {
   }
 }
 
+// Clients are served on the seal, so a node without a seat has no hurry for the block. It leaves the members' lines and
+// cores to the seal, unless that is overdue.
+std::vector<LinkId> OpenEpoch::sources_of_the_decision() {
+  const Epoch epoch = context_->epoch();
+  std::vector<LinkId> links = peers_.that_reached(epoch, Stage::kDecided);
+  if (links.empty() || follows_votes() || !context_->floods_tables()) return links;
+  if (!heard_of_decision_at_) heard_of_decision_at_ = outbox_.now.steady;
+  if (outbox_.due(*heard_of_decision_at_ + outbox_.timeouts.overdue)) return links;
+  std::erase_if(links, [&](LinkId link) {
+    const Progress& theirs = *peers_.all().at(link).progress;
+    return theirs.member && !theirs.has_reached(epoch, Stage::kSealed);
+  });
+  return links;
+}
+
 void OpenEpoch::advance_until_decided() {
   const Epoch epoch = context_->epoch();
   if (!finalization_) finalization_ = voter_.finalization();
@@ -290,7 +301,7 @@ void OpenEpoch::advance_until_decided() {
     if (auto block = candidates_.find(finalization_->vote.block)) decide(*finalization_, block);
     return;
   }
-  decision_requests_.advance(peers_.that_reached(epoch, Stage::kDecided), {},
+  decision_requests_.advance(sources_of_the_decision(), {},
                              [&](PeerRequest& request) { request.ask(GetDecision{epoch}); });
 
   guard_.advance();
@@ -304,7 +315,6 @@ void OpenEpoch::advance_until_decided() {
   const bool has_listed = !(guard_.free_seats() & pool_.held({Kind::kList})).empty();
   stage_ = cutoff_.has_closed() || has_listed ? Stage::kClosed : Stage::kOpen;
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
-  if (stage_ == Stage::kClosed && !roles_.is_member()) subscriptions_.subscribe();
   reporter_.advance(local_.caught_up_at && local_.caught_up_in < epoch);
   promises_.advance(stage_ == Stage::kClosed);
   dealer_.advance(stage_ == Stage::kClosed, gossip_.dealings_on_their_way());
@@ -318,12 +328,7 @@ void OpenEpoch::advance_until_decided() {
   if (follows_votes() && !guard_.votes()) {  // Others may be able to get the block only through this node.
     candidates_.pursue(voter_.consensus().wanted_blocks(), context_->leader(voter_.view()));
   }
-  if (!follows_votes()) candidates_.pursue_pushed();
-  if (!candidates_.held().empty()) {
-    const std::shared_ptr<const Block> newest = candidates_.find(candidates_.held().back());
-    subscriptions_.publish_ahead(*newest, candidates_.held().back());
-    speculation_.on_valid_proposal(newest);
-  }
+  if (!candidates_.held().empty()) speculation_.on_valid_proposal(candidates_.find(candidates_.held().back()));
   speculation_.advance(gossip_);
 }
 
@@ -361,7 +366,6 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
   guard_.check_certificate(finalization, voter_.consensus());
   const Decision decision{block->header, finalization.vote.view, finalization.certificate};
   outbox_.note_step("decided");
-  subscriptions_.publish(decision, *block);
   outbox_.store(write_of(Table::kDecision, epoch, decision));
   outbox_.store(write_of(Table::kBlock, epoch, *block));
   if (!roles_.is_member())
@@ -413,7 +417,6 @@ void OpenEpoch::commit_seal() {
   stage_ = Stage::kSealed;
   outbox_.note_step("sealed");
   outbox_.notice(fmt::format("epoch {}: {}", epoch.value, outbox_.step_times.text(statement.closed_at)));
-  subscriptions_.publish(Sealed{*sealer_.seal(), sealer_.openings()});
   const auto lacks_seal = [&](const Progress& theirs) {
     return theirs.epoch == epoch && theirs.stage < Stage::kSealed;
   };

@@ -51,6 +51,7 @@ class OpenEpoch {
   void offer_listed_reports(LinkId link, const Part& list);
   bool may_push_blocks(LinkId link) const;
   void dispatch_arrivals();
+  std::vector<LinkId> sources_of_the_decision();
   void advance_until_decided();
   void advance_until_sealed();
   void publish_lists(const Bitmap& seats);
@@ -70,7 +71,6 @@ class OpenEpoch {
   Gossip gossip_;
   ListExpander expander_;
   Journal journal_;
-  Subscriptions subscriptions_;
   Publisher publisher_;
   Cutoff cutoff_;
   TicketGuard guard_;
@@ -90,6 +90,7 @@ class OpenEpoch {
 
   Stage stage_ = Stage::kOpen;
   bool changes_requested_ = false;
+  std::optional<SteadyTime> heard_of_decision_at_;
   std::optional<SteadyTime> next_epoch_at_;
   std::optional<CertifiedVote> finalization_;
   std::shared_ptr<const Block> final_block_;

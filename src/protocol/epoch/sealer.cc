@@ -61,14 +61,14 @@ void Sealer::on_message(LinkId link, const Message& message) {
   const auto* sealed = std::get_if<Sealed>(&message);
   if (sealed == nullptr || sealed->seal.statement.epoch != context.epoch()) return;
   PeerRequest* request = requests_.with(link);
-  if (request == nullptr && !subscriptions_.takes_seal_from(link)) return;
+  if (request == nullptr) return;
   require(sealed->openings.shares.size() == context.sharing.threshold, "there are not f+1 openings");
   if (!seal_) {
     sealed->seal.check(context.network->id, context.keys);
     seal_ = sealed->seal;
   }
   unverified_.insert(unverified_.end(), sealed->openings.shares.begin(), sealed->openings.shares.end());
-  if (request != nullptr) request->give_up_on(link);  // Another is asked only if these openings turn out to be wrong.
+  request->give_up_on(link);  // Another is asked only if these openings turn out to be wrong.
 }
 
 void Sealer::advance(const Statement* served) {

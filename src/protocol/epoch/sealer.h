@@ -3,7 +3,6 @@
 #include "protocol/epoch/publisher.h"
 #include "protocol/epoch/speculation.h"
 #include "protocol/peers/hedged.h"
-#include "protocol/peers/subscriptions.h"
 
 namespace driftway {
 
@@ -16,14 +15,12 @@ class Sealer {
     std::shared_ptr<const Bytes> bytes;  // Null until the node has judged, and for an incomplete epoch.
   };
 
-  Sealer(std::shared_ptr<const Context> context, const Roles& roles, Outbox& outbox, Peers& peers, Publisher& publisher,
-         Subscriptions& subscriptions)
+  Sealer(std::shared_ptr<const Context> context, const Roles& roles, Outbox& outbox, Peers& peers, Publisher& publisher)
       : context_(std::move(context)),
         roles_(roles),
         outbox_(outbox),
         peers_(peers),
         publisher_(publisher),
-        subscriptions_(subscriptions),
         requests_(outbox, peers) {}
 
   // The dealings in `unverified` slots are verified before a share of them is opened.
@@ -63,7 +60,6 @@ class Sealer {
   Outbox& outbox_;
   const Peers& peers_;
   Publisher& publisher_;
-  Subscriptions& subscriptions_;
   Hedged<> requests_;
   std::shared_ptr<const Block> block_;
   std::optional<Ruling> ruling_;

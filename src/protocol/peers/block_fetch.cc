@@ -1,5 +1,7 @@
 #include "protocol/peers/block_fetch.h"
 
+#include "protocol/peers/short_lists.h"
+
 namespace driftway {
 
 void BlockFetch::advance(bool is_final, std::optional<LinkId> proposer) {
@@ -11,14 +13,15 @@ void BlockFetch::advance(bool is_final, std::optional<LinkId> proposer) {
   if (!pieces_.needs_guide()) return;
   attempts_.advance(holders, proposer, [this](Attempt& next) {
     next.has_outline = false;
+    next.lists.clear();
     next.ask(GetOutline{epoch_, hash_});
   });
 }
 
-std::optional<Block> BlockFetch::begin_with(LinkId link, const PushedBlock& pushed) {
+std::optional<Block> BlockFetch::begin_with(LinkId link, const Outline& pushed) {
   if (attempts_.has_begun() || !peers_.all().contains(link)) return std::nullopt;
   attempts_.advance({link}, {}, [](Attempt& /*chosen*/) {});
-  return on_outline(*attempts_.with(link), pushed.outline, pushed.lists.block == hash_ ? pushed.lists.page : Body{});
+  return on_outline(*attempts_.with(link), pushed);
 }
 
 std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message) {
@@ -26,20 +29,21 @@ std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message)
   if (const auto* tags = std::get_if<PieceTags>(&message)) return on_piece_tags(link, *tags);
   attempts_.on_message(link, message);
   Attempt* attempt = attempts_.with(link);
+  if (attempt == nullptr || attempt->has_outline) return std::nullopt;
+  if (const auto* lists = std::get_if<ShortLists>(&message); lists != nullptr && lists->block == hash_) {
+    attempt->lists = expanded(*lists);
+  }
   const auto* outline = std::get_if<Outline>(&message);
-  if (attempt == nullptr || outline == nullptr || attempt->has_outline || outline->header.hash() != hash_)
-    return std::nullopt;
+  if (outline == nullptr || outline->header.hash() != hash_) return std::nullopt;
   return on_outline(*attempt, *outline);
 }
 
-std::optional<Block> BlockFetch::on_outline(Attempt& attempt, const Outline& outline, const Body& pushed) {
+std::optional<Block> BlockFetch::on_outline(Attempt& attempt, const Outline& outline) {
   attempt.has_outline = true;
   PartsBySlot beside_pool;
-  for (const Section section : kSections) {
-    for (const Part& part : pushed[section]) {
-      if (outline.slots[section].has(part.slot) && pool_.find(Topic::of(section), part.slot) == nullptr)
-        beside_pool[section].emplace(part.slot, part);
-    }
+  for (Part& list : std::exchange(attempt.lists, {})) {
+    if (outline.slots[Section::kLists].has(list.slot) && pool_.find({Kind::kList}, list.slot) == nullptr)
+      beside_pool[Section::kLists].emplace(list.slot, std::move(list));
   }
   if (std::optional<Block> block = assemble(outline, beside_pool)) return block;
   std::erase_if(awaiting_tags_, [this](const auto& other) { return !peers_.all().contains(other.first); });
@@ -59,16 +63,16 @@ std::optional<Block> BlockFetch::on_piece_tags(LinkId link, const PieceTags& tag
   return puzzle_.take_block();
 }
 
-std::optional<Block> BlockFetch::assemble(const Outline& outline, const PartsBySlot& pushed) const {
+std::optional<Block> BlockFetch::assemble(const Outline& outline, const PartsBySlot& beside_pool) const {
   const auto is_lacking = [&](Section section) {
-    return (outline.slots[section] - pool_.held(Topic::of(section))).count() > pushed[section].size();
+    return (outline.slots[section] - pool_.held(Topic::of(section))).count() > beside_pool[section].size();
   };
   if (std::ranges::any_of(kSections, is_lacking)) return std::nullopt;
   Block block{outline.header};
   for (const Section section : kSections) {
     for (const std::uint32_t slot : outline.slots[section].members()) {
       const Part* pooled = pool_.find(Topic::of(section), slot);
-      block.body[section].push_back(pooled != nullptr ? *pooled : pushed[section].at(slot));
+      block.body[section].push_back(pooled != nullptr ? *pooled : beside_pool[section].at(slot));
     }
   }
   return block.body_matches_header() ? std::optional(std::move(block)) : std::nullopt;

@@ -5,12 +5,6 @@
 
 namespace driftway {
 
-// What a peer has sent of a block before it was asked.
-struct PushedBlock {
-  Outline outline;
-  Parts lists;  // Only a node without a seat is sent these, since it has none of its own.
-};
-
 // Gets one block from peers. It first assumes that the pool's part for a slot is the block's, which costs only a small
 // outline. If that fails, the peer is asked for a tag of each piece, and PieceFetch gets those that differ.
 class BlockFetch {
@@ -28,8 +22,8 @@ class BlockFetch {
   void advance(bool is_final, std::optional<LinkId> proposer = {});
 
   // Each returns the block once it is whole and has the wanted hash.
-  std::optional<Block> on_message(LinkId link, const Message& message);     // Throws Invalid if the peer has lied.
-  std::optional<Block> begin_with(LinkId link, const PushedBlock& pushed);  // Unless a peer has been asked.
+  std::optional<Block> on_message(LinkId link, const Message& message);  // Throws Invalid if the peer has lied.
+  std::optional<Block> begin_with(LinkId link, const Outline& pushed);   // Unless a peer has been asked.
 
   int attempts() const { return attempts_.attempts(); }
   SteadyTime gained_at() const { return pieces_.gained_at(); }
@@ -41,10 +35,11 @@ class BlockFetch {
     using PeerRequest::PeerRequest;
 
     bool has_outline = false;
+    std::vector<Part> lists;  // They come just before the outline, for a node that has none of its own.
   };
 
-  std::optional<Block> on_outline(Attempt& attempt, const Outline& outline, const Body& pushed = {});
-  std::optional<Block> assemble(const Outline& outline, const PartsBySlot& pushed) const;
+  std::optional<Block> on_outline(Attempt& attempt, const Outline& outline);
+  std::optional<Block> assemble(const Outline& outline, const PartsBySlot& beside_pool) const;
   std::optional<Block> on_piece_tags(LinkId link, const PieceTags& tags);
 
   Outbox& outbox_;

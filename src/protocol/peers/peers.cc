@@ -205,8 +205,8 @@ void Peers::tell(LinkId link, Peer& peer) {
   if (!peer.session) return;
   Progress progress{own_.epoch, own_.stage, own_.member, peer.overlay};
   progress.catching_up = own_.catching_up;
-  if (own_.member) progress.blocks = own_.blocks;
   if (own_.member && peer.progress && peer.progress->member) {
+    progress.blocks = own_.blocks;
     progress.view = own_.view;
     progress.needs_dealings = own_.needs_dealings;
     progress.close_is_out_of_reach = own_.close_is_out_of_reach;

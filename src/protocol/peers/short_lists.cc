@@ -6,6 +6,7 @@ namespace driftway {
 namespace {
 
 constexpr Topic kListTopic{Kind::kList};
+constexpr std::size_t kMostBytesOfLists = 64'000;
 constexpr std::size_t kLongListBytes = 400;  // Up to this, the bytes cost less than the risk of a round trip.
 
 ByteView holding_of(const Part& list) {
@@ -28,31 +29,43 @@ bool is_worth_shortening(const std::vector<Part>& lists) {
   return std::ranges::any_of(lists, [](const Part& list) { return list.bytes.size() > kLongListBytes; });
 }
 
-ShortLists shortened(Epoch epoch, const std::vector<Part>& lists, const std::optional<Digest>& block) {
-  ShortLists message{.epoch = epoch, .block = block};
-  std::set<Digest> sent;
+ShortLists shortened(Epoch epoch, const std::vector<Part>& lists) {
+  ShortLists message{.epoch = epoch};
   for (const Part& list : lists) {
-    const ByteView holding = holding_of(list);
-    const Digest hash = holding_hash(holding);
     const auto signature = decode<Signature>(ByteView(list.bytes).last(sizeof(Signature)));
-    message.lists.push_back({{list.slot}, Reader(list.bytes).get<WallTime>(), hash, signature});
-    if (block && sent.insert(hash).second) message.holdings.emplace_back(holding.begin(), holding.end());
+    message.lists.push_back(
+        {{list.slot}, Reader(list.bytes).get<WallTime>(), holding_hash(holding_of(list)), signature});
   }
   return message;
 }
 
-Parts expanded(const ShortLists& of_a_block) {
+// The block may be a proposal that nobody has checked.
+std::optional<Message> lists_of(const Block& block) {
+  const std::vector<Part>& lists = block.body[Section::kLists];
+  const auto is_cut_short = [](const Part& list) { return list.bytes.size() < sizeof(WallTime) + sizeof(Signature); };
+  if (encode(lists).size() > ShortLists::kMostExpandedBytes || std::ranges::any_of(lists, is_cut_short)) return {};
+  ShortLists message = shortened(block.header.epoch, lists);
+  message.block = block.header.hash();
+  std::set<Digest> sent;
+  for (std::size_t index = 0; index < lists.size(); ++index) {
+    const ByteView holding = holding_of(lists[index]);
+    if (sent.insert(message.lists[index].holding).second) message.holdings.emplace_back(holding.begin(), holding.end());
+  }
+  return encode(message).size() <= kMostBytesOfLists ? std::optional(std::move(message)) : std::nullopt;
+}
+
+std::vector<Part> expanded(const ShortLists& of_a_block) {
   std::map<Digest, ByteView> holdings;
   require(of_a_block.holdings.size() <= kMostSeats, "there are too many holdings");
   for (const Bytes& holding : of_a_block.holdings) holdings.emplace(holding_hash(holding), holding);
-  Parts parts{of_a_block.block.value()};
+  std::vector<Part> lists;
   std::size_t bytes = 0;
   for (const ShortLists::Short& list : of_a_block.lists) {
     require(holdings.contains(list.holding), "a list's holding is missing");
-    bytes += parts.page[Section::kLists].emplace_back(whole_list(list, holdings.at(list.holding))).bytes.size();
+    bytes += lists.emplace_back(whole_list(list, holdings.at(list.holding))).bytes.size();
     require(bytes <= ShortLists::kMostExpandedBytes, "the lists are too long");
   }
-  return parts;
+  return lists;
 }
 
 Outline toggled_by(const Part& list, Outline outline) {

@@ -11,8 +11,10 @@
 namespace driftway {
 
 bool is_worth_shortening(const std::vector<Part>& lists);
-ShortLists shortened(Epoch epoch, const std::vector<Part>& lists, const std::optional<Digest>& block = {});
-Parts expanded(const ShortLists& of_a_block);  // Throws Invalid.
+ShortLists shortened(Epoch epoch, const std::vector<Part>& lists);
+// All the lists of a block, for a node that has none. Empty if they are too long even so.
+std::optional<Message> lists_of(const Block& block);
+std::vector<Part> expanded(const ShortLists& of_a_block);  // Throws Invalid.
 
 // Turns an outline into that of a ShortOutline, and back.
 Outline toggled_by(const Part& list, Outline outline);

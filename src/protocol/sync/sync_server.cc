@@ -44,12 +44,25 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
           work_bytes_ = 0;
           const Message reply = (is_of_earlier_log(request.epoch) ? std::nullopt : this->answer(request, open))
                                     .value_or(Unavailable{request.epoch});
-          const std::size_t bytes = outbox_.send(std::span(&link, 1), reply) + work_bytes_ / kWorkBytesPerSentByte;
+          std::size_t bytes = std::holds_alternative<Outline>(reply)
+                                  ? send_lists(link, request.epoch, std::get<Outline>(reply), open)
+                                  : 0;
+          bytes += outbox_.send(std::span(&link, 1), reply) + work_bytes_ / kWorkBytesPerSentByte;
           peers_.charge(link, bytes);
           if (is_rationed) ration_.spend(bytes);
         }
       },
       message);
+}
+
+// Only the members of an epoch hold its lists.
+std::size_t SyncServer::send_lists(LinkId link, Epoch epoch, const Outline& outline, const OpenEpoch& open) {
+  const Progress& theirs = *peers_.all().at(link).progress;
+  if (theirs.member && theirs.epoch == epoch) return 0;
+  const std::shared_ptr<const Block> block = find_block(epoch, outline.header.hash(), open);
+  for (const Part& list : block->body[Section::kLists]) work_bytes_ += list.bytes.size();
+  const std::optional<Message> lists = lists_of(*block);
+  return lists ? outbox_.send(std::span(&link, 1), *lists) : 0;
 }
 
 std::optional<Message> SyncServer::answer(const GetDecision& request, const OpenEpoch& /*open*/) {

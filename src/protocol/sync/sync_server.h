@@ -18,6 +18,8 @@ class SyncServer {
 
  private:
   void serve(LinkId link, const Message& message, const OpenEpoch& open, bool has_waited);
+  std::size_t send_lists(LinkId link, Epoch epoch, const Outline& outline,
+                         const OpenEpoch& open);  // Returns their size.
   std::optional<Message> answer(const GetDecision& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetOutline& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetPieceTags& request, const OpenEpoch& open);

@@ -51,7 +51,7 @@ TEST(Fuzz, TheHistoryHasEveryKindOfMessageAndTheForgerSignsAsTheNodesDo) {
       Message{Subscribe{}}.index(),   Message{Listening{}}.index(),    Message{EarlierHoldings{}}.index(),
       Message{Retired<27>{}}.index(), Message{Retired<10>{}}.index(),  Message{HavePieces{}}.index(),
       Message{ShortLists{}}.index(),  Message{ShortOutline{}}.index(), Message{GetStance{}}.index(),
-      Message{Stance{}}.index()};
+      Message{Stance{}}.index(),      Message{Parts{}}.index()};
   std::set<Kind> items;
   for (const Life& life : History::get().lives) {
     for (const TimedEvent& timed : life.events) {
