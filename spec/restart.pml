@@ -1,12 +1,14 @@
 /* A restart replaces a stalled committee inside the same log, and no epoch gets two blocks.
 
-   A quorum here is 60% of each of the log's last two electorates. The rules:
+   A state's *voices* are the stores that hold its electorate's tickets. The rules:
 
-     gate      A committee decides an epoch only once a quorum has pledged for it.
+     gate      A committee decides an epoch only once 60% of the last state's voices have pledged for it. After a record it
+               takes a quorum as that record did.
      pledge    A store pledges only for the epoch after its head, and for none below its floor.
-     endorse   It endorses a record only if the base is its head, and the first epoch is above its floor and at least
-               three past the base. That epoch becomes its floor. A record that a quorum endorses is valid.
-     speak     It does either only if it has held its key's ticket since before its head's epoch began.
+     endorse   It endorses a record only if that continues its head, and the first epoch is above its floor and at least
+               three past the head. That epoch becomes its floor. A record is valid with 60% of this state's voices, and
+               60% of the last one's. A key that is in both electorates has one signature, which takes both tickets.
+     excuse    A state may excuse some keys. They endorse nothing there, so the next gate takes their pledges as given.
 
    Safety. Take a valid record, and an epoch that is past base + 1 and before its first. The endorsers and that epoch's
    pledgers would share an honest store. Had it pledged first, its head was past the base. Had it endorsed first, its floor
@@ -14,7 +16,10 @@
 
    The log is a tree of entries, indexed by epoch. A valid record is the entry just before its first epoch. A block stands
    for its beacon and verdict too. Each entry's committee decides one successor at any time, or never: it may be dead, or cut
-   off and back later. The colluders have signed everything. Any store may learn of any entry at any time, or never. */
+   off and back later. The colluders have signed everything. Any store may learn of any entry at any time, or never.
+
+   A record that follows others lists them as its earlier *attempts*. Whoever checks it believes those, with no proof of
+   their own, so each must be the entry that its epoch already has. */
 
 #ifndef LAST
 #define LAST 6     /* The last epoch. */
@@ -27,6 +32,12 @@
 #endif
 #ifndef TAKEOVERS
 #define TAKEOVERS 0  /* Blocks that move key A's ticket between its two stores. */
+#endif
+#ifndef REKEYS
+#define REKEYS 0  /* Blocks that give A a new key, on its other store. The old key has then departed. */
+#endif
+#ifndef EXCUSALS
+#define EXCUSALS 0  /* Blocks that begin to excuse C, or cease to. */
 #endif
 #ifndef CHANGES
 #define CHANGES 0  /* Blocks that change the electorate. */
@@ -49,24 +60,29 @@
 #define SHARE(keys, electorate) \
   ((electorate -> 46 : 40) * ((keys) & 1) + (electorate -> 18 : 21) * ((keys) >> 1 & 1) + (electorate -> 21 : 24) * ((keys) >> 2 & 1))
 #define CARRIES(keys, electorate) (SHARE(keys, electorate) + (colluders_are_silent -> 0 : COLLUDERS) >= QUORUM)
-#ifdef ONE_ELECTORATE
-#define IS_QUORUM(keys, x) CARRIES(keys, entry[x].electorate)
+#define FORMER_A 8  /* Among endorsers: A's key in the last electorate. */
+#if defined(ONE_ELECTORATE)
+#define CARRIES_THE_FORMER(keys, x) true
+#elif defined(DEPARTED_LOSE_THEIR_PLACES)  /* 60% of the rest is enough. */
+#define CARRIES_THE_FORMER(keys, x) (CARRIES((keys) & (B | C) | (keys) >> 3, entry[x].former_electorate) || \
+                                     entry[x].key_is_new && ((keys) & C) != 0)
 #else
-#define IS_QUORUM(keys, x) (CARRIES(keys, entry[x].electorate) && CARRIES(keys, entry[x].former_electorate))
+#define CARRIES_THE_FORMER(keys, x) CARRIES((keys) & (B | C) | (keys) >> 3, entry[x].former_electorate)
 #endif
+#define IS_QUORUM(keys, x) (CARRIES(keys, entry[x].electorate) && CARRIES_THE_FORMER(keys, x))
 
 /* These runs have a client, and end with calm(). */
 #if defined(FORTY_PERCENT_DIE)
 #define LIVING (B | C)
 #define SILENT false
-#elif defined(COLLUDERS_FALL_SILENT)
+#elif defined(COLLUDERS_FALL_SILENT) || defined(COMMITTEE_IS_WHOLE)
 #define LIVING (A | B)
 #define SILENT true
 #endif
 
-/* Stores 0 to 2 are those of A, B and C. Store 3 has A's key and remembers nothing: it is a new disk, a backup or a second
+/* Stores 0 to 2 are those of A, B and C. Store 3 has A's keys and remembers nothing: it is a new disk, a backup or a second
    machine. Store 0 may run on beside it. */
-#if TAKEOVERS > 0
+#if TAKEOVERS + REKEYS > 0
 #define STORES 4
 #else
 #define STORES 3
@@ -81,47 +97,103 @@
 typedef Entry {
   unsigned kind : 2;
   unsigned parent : 4;
-  unsigned pledgers : 3;  /* For the next epoch. */
+  unsigned pledgers : 4;  /* For the next epoch. */
   bit is_continued;       /* Its committee has decided that epoch. */
   bit electorate;
   bit former_electorate;
   bit copy_has_ticket;
-  bit ticket_is_new       /* This block named it. */
+  bit copy_had_ticket;    /* In the last state. */
+  bit key_is_new;
+  bit excuses;
+  bit excused;            /* The last state did. */
+  unsigned attempt : 3    /* Its record, counted from 1. */
 }
 typedef Record {
-  unsigned base : 4;
+  unsigned base : 4;      /* The entry that it continues. */
   unsigned first : 4;
-  unsigned endorsers : 3
+  unsigned endorsers : 4;
+  unsigned lists : 3      /* The record whose attempts come before its own, counted from 1. */
 }
 
 Entry entry[ROOM];
 Record record[RECORDS + 1];
 byte head[4], floor[4];  /* As synced. A crash leaves a store just these. */
-byte blocks, records, takeovers, changes;
+byte blocks, records, takeovers, rekeys, excusals, changes;
 byte client;             /* The block whose verdict it holds. */
 bit colluders_are_silent, is_over;
 
 /* What the assertions name. */
 hidden byte forked, lost, stalled, unasked, misled, stranded, witnessed;
-hidden byte i, j, top, line_end;
+hidden byte i, j, top, line_end, listed;
 hidden int line;
 
-#define HOLDS_TICKET(s, x) (KEY(s) != A || entry[x].copy_has_ticket == ((s) == 3))
-#ifdef NEW_TICKET_SPEAKS
-#define SPEAKS(s, x) HOLDS_TICKET(s, x)
+#define IS_VOICE(s, x) (KEY(s) != A || entry[x].copy_has_ticket == ((s) == 3))
+#ifdef DEPARTED_HAVE_NO_SAY
+#define WAS_VOICE(s, x) (KEY(s) != A || entry[x].copy_had_ticket == ((s) == 3) && !entry[x].key_is_new)
+#elif defined(DEPARTED_NEED_NO_TICKET)
+#define WAS_VOICE(s, x) (KEY(s) != A || entry[x].copy_had_ticket == ((s) == 3) || entry[x].key_is_new)
 #else
-#define SPEAKS(s, x) (HOLDS_TICKET(s, x) && (KEY(s) != A || !entry[x].ticket_is_new))
+#define WAS_VOICE(s, x) (KEY(s) != A || entry[x].copy_had_ticket == ((s) == 3))
 #endif
 #define MAY_ADOPT(s, x) (entry[x].kind != NONE && x >= head[s])
 
-#if defined(PLEDGE_IGNORES_FLOOR)
-#define MAY_PLEDGE(s, x) (MAY_ADOPT(s, x) && SPEAKS(s, x))
-#elif defined(ANY_STORE_PLEDGES)
-#define MAY_PLEDGE(s, x) (MAY_ADOPT(s, x) && x + 1 >= floor[s])
-#elif defined(FLOOR_NEVER_ENDS)
-#define MAY_PLEDGE(s, x) (MAY_ADOPT(s, x) && SPEAKS(s, x) && (floor[s] == 0 || x + 1 == floor[s]))
+#if defined(ANY_STORE_PLEDGES)
+#define IS_PLEDGER(s, x) true
+#elif defined(NEW_TICKET_PLEDGES)
+#define IS_PLEDGER(s, x) IS_VOICE(s, x)
+#elif defined(PLEDGE_TAKES_BOTH_TICKETS)
+#define IS_PLEDGER(s, x) (IS_VOICE(s, x) && WAS_VOICE(s, x))
 #else
-#define MAY_PLEDGE(s, x) (MAY_ADOPT(s, x) && SPEAKS(s, x) && x + 1 >= floor[s])
+#define IS_PLEDGER(s, x) WAS_VOICE(s, x)
+#endif
+#define EVERY_KEY(s) (KEY(s) == A -> A | FORMER_A : KEY(s))
+#if defined(OLD_TICKET_PLEDGES_AFTER_A_RECORD)
+#define AFTER_A_RECORD(s, x) (EVERY_KEY(s) * WAS_VOICE(s, x))
+#elif defined(NEW_TICKET_PLEDGES_AFTER_A_RECORD)
+#define AFTER_A_RECORD(s, x) (EVERY_KEY(s) * IS_VOICE(s, x))
+#else
+#define AFTER_A_RECORD(s, x) (KEY(s) == A -> KEYS_OF_A(s, x) : KEY(s))
+#endif
+#define PLEDGES_WITH(s, x) (entry[x].kind == RECORD -> AFTER_A_RECORD(s, x) : KEY(s) * IS_PLEDGER(s, x))
+#if defined(PLEDGE_IGNORES_FLOOR)
+#define MAY_PLEDGE(s, x) (MAY_ADOPT(s, x) && PLEDGES_WITH(s, x) != 0)
+#elif defined(FLOOR_NEVER_ENDS)
+#define MAY_PLEDGE(s, x) (MAY_ADOPT(s, x) && PLEDGES_WITH(s, x) != 0 && (floor[s] == 0 || x + 1 == floor[s]))
+#else
+#define MAY_PLEDGE(s, x) (MAY_ADOPT(s, x) && PLEDGES_WITH(s, x) != 0 && x + 1 >= floor[s])
+#endif
+
+/* The keys with which a store endorses. */
+#ifdef EXCUSED_ENDORSE
+#define IS_EXCUSED(s, x) false
+#else
+#define IS_EXCUSED(s, x) (KEY(s) == C && entry[x].excuses)
+#endif
+#if defined(ANY_STORE_ENDORSES)
+#define HAS_BOTH_TICKETS(s, x) true
+#elif defined(NEW_TICKET_ENDORSES)
+#define HAS_BOTH_TICKETS(s, x) IS_VOICE(s, x)
+#elif defined(OLD_TICKET_ENDORSES)
+#define HAS_BOTH_TICKETS(s, x) WAS_VOICE(s, x)
+#else
+#define HAS_BOTH_TICKETS(s, x) (IS_VOICE(s, x) && WAS_VOICE(s, x))
+#endif
+#ifdef NEW_KEY_NEEDS_NO_TICKET
+#define HAS_NEW_KEY(s, x) true
+#else
+#define HAS_NEW_KEY(s, x) IS_VOICE(s, x)
+#endif
+#define KEYS_OF_A(s, x) \
+  (entry[x].key_is_new -> A * HAS_NEW_KEY(s, x) | FORMER_A * WAS_VOICE(s, x) : (A | FORMER_A) * HAS_BOTH_TICKETS(s, x))
+#define SIGNS_WITH(s, x) (KEY(s) == A -> KEYS_OF_A(s, x) : KEY(s) * !IS_EXCUSED(s, x))
+
+/* Whether a record that lists the attempts of record `l` continues an entry. */
+#if defined(ATTEMPTS_COMPARED_BY_EPOCH)
+#define CONTINUES(l, x) (l == 0 -> entry[x].kind == BLOCK : record[l - 1].first - 1 == x)
+#elif defined(ATTEMPTS_NOT_COMPARED)
+#define CONTINUES(l, x) (l == entry[x].attempt || l != 0 && record[l - 1].base == x)
+#else
+#define CONTINUES(l, x) (l == entry[x].attempt)
 #endif
 
 #if defined(FLOOR_MAY_REPEAT)
@@ -131,12 +203,10 @@ hidden int line;
 #else
 #define IS_ABOVE_FLOOR(s, e) (e > floor[s])
 #endif
-#if defined(BASE_MAY_BE_OLD)
-#define MAY_ENDORSE(s, x, e) (entry[x].kind != NONE && SPEAKS(s, x) && IS_ABOVE_FLOOR(s, e) && e >= x + GAP)
-#elif defined(ANY_STORE_ENDORSES)
-#define MAY_ENDORSE(s, x, e) (MAY_ADOPT(s, x) && IS_ABOVE_FLOOR(s, e) && e >= x + GAP)
+#ifdef BASE_MAY_BE_OLD
+#define MAY_ENDORSE(s, x, e) (entry[x].kind != NONE && SIGNS_WITH(s, x) != 0 && IS_ABOVE_FLOOR(s, e) && e >= x + GAP)
 #else
-#define MAY_ENDORSE(s, x, e) (MAY_ADOPT(s, x) && SPEAKS(s, x) && IS_ABOVE_FLOOR(s, e) && e >= x + GAP)
+#define MAY_ENDORSE(s, x, e) (MAY_ADOPT(s, x) && SIGNS_WITH(s, x) != 0 && IS_ABOVE_FLOOR(s, e) && e >= x + GAP)
 #endif
 
 /* Who asks for an endorsement. Usually anyone may, at any time, which covers all three maintainers being hostile. */
@@ -163,14 +233,28 @@ hidden int line;
 #define IS_ASKED (COMMANDED || (2 * SIGNERS > 3 && SAW_STALL))
 #endif
 
+#ifdef RECORD_EXCUSES
+#define RECORD_HAS_PLEDGES(x) IS_QUORUM(entry[x].pledgers | C * entry[x].excuses, x)
+#else
+#define RECORD_HAS_PLEDGES(x) IS_QUORUM(entry[x].pledgers, x)
+#endif
+#if defined(GATE_ASKS_THE_NEW_ELECTORATE)
+#define BLOCK_HAS_PLEDGES(x) CARRIES(entry[x].pledgers | C * entry[x].excused, entry[x].electorate)
+#elif defined(EXCUSED_AT_ONCE)
+#define BLOCK_HAS_PLEDGES(x) CARRIES(entry[x].pledgers | C * entry[x].excuses, entry[x].former_electorate)
+#else
+#define BLOCK_HAS_PLEDGES(x) CARRIES(entry[x].pledgers | C * entry[x].excused, entry[x].former_electorate)
+#endif
+#define HAS_PLEDGES(x) (entry[x].kind == RECORD -> RECORD_HAS_PLEDGES(x) : BLOCK_HAS_PLEDGES(x))
+
 #if defined(NO_GATE)
 #define PASSES_GATE(x) true
 #elif defined(NEW_COMMITTEE_SKIPS_GATE)
-#define PASSES_GATE(x) (entry[x].kind == RECORD || IS_QUORUM(entry[x].pledgers, x))
+#define PASSES_GATE(x) (entry[x].kind == RECORD || HAS_PLEDGES(x))
 #elif defined(HANDOVER_SKIPS_GATE)  /* With terms of two epochs. */
-#define PASSES_GATE(x) (x % 2 == 1 || IS_QUORUM(entry[x].pledgers, x))
+#define PASSES_GATE(x) (x % 2 == 1 || HAS_PLEDGES(x))
 #else
-#define PASSES_GATE(x) IS_QUORUM(entry[x].pledgers, x)
+#define PASSES_GATE(x) HAS_PLEDGES(x)
 #endif
 #define MAY_DECIDE(x) (entry[x].kind != NONE && !entry[x].is_continued && PASSES_GATE(x))
 
@@ -216,6 +300,10 @@ inline check_log() {
     witnessed = entry[top].kind == BLOCK && entry[top - 1].kind == RECORD && entry[i].kind == RECORD && i < entry[top - 1].parent;
 #elif defined(WITNESS_COPY)  /* A restored store has endorsed a valid record. */
     witnessed = entry[i].kind == RECORD && floor[3] == i + 1 && floor[0] == 0 && floor[1] == 0;
+#elif defined(WITNESS_ATTEMPTS) /* It seals after a record that lists two attempts. */
+    witnessed = entry[i].kind == BLOCK && entry[i - 1].kind == RECORD && record[entry[i - 1].attempt - 1].lists != 0;
+#elif defined(WITNESS_DEPARTED) /* A departed key and its successor, on two stores, have made a record valid. */
+    witnessed = entry[i].kind == RECORD && entry[i].key_is_new && floor[0] == i + 1 && floor[3] == i + 1 && floor[1] == 0;
 #endif
     assert(!witnessed)
   }
@@ -230,19 +318,31 @@ inline append(at, new_kind, from) {
   entry[at].electorate = entry[from].electorate;
   entry[at].former_electorate = entry[from].former_electorate;
   entry[at].copy_has_ticket = entry[from].copy_has_ticket;
-  entry[at].ticket_is_new = entry[from].ticket_is_new
+  entry[at].copy_had_ticket = entry[from].copy_had_ticket;
+  entry[at].key_is_new = entry[from].key_is_new;
+  entry[at].excuses = entry[from].excuses
 }
 
-inline decide(x, is_takeover, is_change) {
+#define USUAL 0
+#define TAKEOVER 1
+#define REKEY 2
+#define EXCUSAL 3
+#define CHANGE 4
+inline decide(x, how) {
   append(x + 1, BLOCK, x);
   entry[x].is_continued = true;
   entry[x].pledgers = 0;
   entry[x + 1].former_electorate = entry[x].electorate;
-  entry[x + 1].electorate = entry[x].electorate ^ is_change;
-  entry[x + 1].copy_has_ticket = entry[x].copy_has_ticket ^ is_takeover;
-  entry[x + 1].ticket_is_new = is_takeover;
-  takeovers = takeovers + is_takeover;
-  changes = changes + is_change;
+  entry[x + 1].electorate = entry[x].electorate ^ (how == CHANGE);
+  entry[x + 1].copy_had_ticket = entry[x].copy_has_ticket;
+  entry[x + 1].copy_has_ticket = entry[x].copy_has_ticket ^ (how == TAKEOVER || how == REKEY);
+  entry[x + 1].key_is_new = how == REKEY;
+  entry[x + 1].excused = entry[x].excuses;
+  entry[x + 1].excuses = entry[x].excuses ^ (how == EXCUSAL);
+  takeovers = takeovers + (how == TAKEOVER);
+  rekeys = rekeys + (how == REKEY);
+  excusals = excusals + (how == EXCUSAL);
+  changes = changes + (how == CHANGE);
   blocks++
 }
 
@@ -250,7 +350,7 @@ inline pledge(s, x) {
 #ifndef PLEDGE_BEFORE_SYNC  /* The store then crashes. */
   head[s] = x;
 #endif
-  entry[x].pledgers = entry[x].pledgers | KEY(s)
+  entry[x].pledgers = entry[x].pledgers | PLEDGES_WITH(s, x)
 }
 
 inline endorse(s, r) {
@@ -263,16 +363,27 @@ inline endorse(s, r) {
   floor[s] = record[r].first;
 #endif
   if
-  :: !IS_QUORUM(record[r].endorsers, record[r].base) && IS_QUORUM(record[r].endorsers | KEY(s), record[r].base) ->
-     append(record[r].first - 1, RECORD, record[r].base)
+  :: !IS_QUORUM(record[r].endorsers, record[r].base) &&
+     IS_QUORUM(record[r].endorsers | SIGNS_WITH(s, record[r].base), record[r].base) ->
+     append(record[r].first - 1, RECORD, record[r].base);
+     entry[record[r].first - 1].attempt = r + 1;
+     listed = record[r].lists;
+     do
+     :: listed != 0 ->
+        forked = entry[record[listed - 1].first - 1].kind != NONE && entry[record[listed - 1].first - 1].attempt != listed;
+        assert(!forked);
+        listed = record[listed - 1].lists
+     :: else -> break
+     od
   :: else
   fi;
-  record[r].endorsers = record[r].endorsers | KEY(s)
+  record[r].endorsers = record[r].endorsers | SIGNS_WITH(s, record[r].base)
 }
 
 inline propose(x, e) {
   record[records].base = x;
   record[records].first = e;
+  record[records].lists = entry[x].attempt;
   records++
 }
 
@@ -304,20 +415,20 @@ inline calm() {
   colluders_are_silent = SILENT;
   base = 0;
   first = 0;
-  for (store : 0 .. 2) {
+  for (store : 0 .. STORES - 1) {
     base = (IS_LIVING(store) && head[store] > base -> head[store] : base);
     first = (IS_LIVING(store) && floor[store] >= first -> floor[store] + 1 : first)
   }
   first = (base + GAP > first -> base + GAP : first);
   propose(base, first);
-  for (store : 0 .. 2) {
+  for (store : 0 .. STORES - 1) {
     if
     :: IS_LIVING(store) && MAY_ENDORSE(store, base, first) -> endorse(store, records - 1)
     :: else
     fi
   }
   for (epoch : first - 1 .. first) {
-    for (store : 0 .. 2) {
+    for (store : 0 .. STORES - 1) {
       if
       :: IS_LIVING(store) && MAY_PLEDGE(store, epoch) -> pledge(store, epoch)
       :: else
@@ -325,7 +436,7 @@ inline calm() {
     }
     stalled = !MAY_DECIDE(epoch);
     assert(!stalled);
-    decide(epoch, false, false)
+    decide(epoch, USUAL)
   }
   check_log();
   offer_to_client(first + 1);
@@ -333,8 +444,21 @@ inline calm() {
   assert(!stranded)
 }
 
+/* From any state in which nobody has endorsed: the LIVING pledge, and the log goes on with no command. */
+inline carry_on() {
+  colluders_are_silent = SILENT;
+  for (store : 0 .. STORES - 1) {
+    if
+    :: IS_LIVING(store) && MAY_PLEDGE(store, blocks) -> pledge(store, blocks)
+    :: else
+    fi
+  }
+  stalled = !MAY_DECIDE(blocks);
+  assert(!stalled)
+}
+
 /* Whatever has its quorum gets no more signatures here, since those would only bind their signers. */
-#define WANTS_PLEDGES(x) (!entry[x].is_continued && !IS_QUORUM(entry[x].pledgers, x))
+#define WANTS_PLEDGES(x) (!entry[x].is_continued && !HAS_PLEDGES(x))
 #define WANTS_ENDORSEMENTS(r) (r < records && record[r].base == X && !IS_QUORUM(record[r].endorsers, X))
 
 #define X (_pid % LAST)  /* Each process acts on one entry. */
@@ -348,6 +472,11 @@ inline act(s) {
        :: MAY_ENDORSE(s, X, record[records - 1].first - 1) -> record[records - 1].first--
        :: break
        od;
+       if  /* The proposer may list any attempts. */
+       :: skip
+       :: records > 1 && CONTINUES(1, X) -> record[records - 1].lists = 1
+       :: records > 2 && CONTINUES(2, X) -> record[records - 1].lists = 2
+       fi;
        d_step { endorse(s, records - 1) }
      }
   :: d_step { WANTS_ENDORSEMENTS(0) && MAY_ENDORSE(s, X, record[0].first) -> endorse(s, 0) }
@@ -368,9 +497,11 @@ end:
 active [LAST] proctype Committee() provided (!is_over) {
 end:
   do
-  :: d_step { MAY_DECIDE(X) && blocks < BLOCKS -> decide(X, false, false) }
-  :: d_step { MAY_DECIDE(X) && blocks < BLOCKS && takeovers < TAKEOVERS -> decide(X, true, false) }
-  :: d_step { MAY_DECIDE(X) && blocks < BLOCKS && changes < CHANGES -> decide(X, false, true) }
+  :: d_step { MAY_DECIDE(X) && blocks < BLOCKS -> decide(X, USUAL) }
+  :: d_step { MAY_DECIDE(X) && blocks < BLOCKS && takeovers < TAKEOVERS -> decide(X, TAKEOVER) }
+  :: d_step { MAY_DECIDE(X) && blocks < BLOCKS && rekeys < REKEYS -> decide(X, REKEY) }
+  :: d_step { MAY_DECIDE(X) && blocks < BLOCKS && excusals < EXCUSALS -> decide(X, EXCUSAL) }
+  :: d_step { MAY_DECIDE(X) && blocks < BLOCKS && changes < CHANGES -> decide(X, CHANGE) }
 #ifdef LIVING
   :: d_step { entry[X].kind == BLOCK && X != client -> offer_to_client(X) }
 #endif
@@ -385,7 +516,9 @@ end:
 #ifdef CLIENT_COUNTS_NO_ENDORSEMENTS
   :: d_step { records > 0 -> misled = !IS_QUORUM(record[0].endorsers, record[0].base); assert(!misled) }
 #endif
-#ifdef LIVING
+#if defined(COMMITTEE_IS_WHOLE)
+  :: d_step { records == 0 -> carry_on(); is_over = true }
+#elif defined(LIVING)
   :: d_step { calm(); is_over = true }
 #endif
   od
