@@ -280,5 +280,17 @@ Some 20 tests of `tests/lab_sim` were moved to version 4 with their demands unch
 | `faults.egress` | The check that `relaunch` goes around no proxy went with it. `restart` has the same guard, and no such check. |
 | The rest | As strict |
 
+Those gaps have since been closed, but for the last row. The model that mended the pledges wrote these, and nobody else has checked them.
+
+| Tests | On version 5 |
+|---|---|
+| The seven with a joiner | Each runs on both versions, with the same demands. A new id gets no seat for days, so on version 5 the joiner is a new key for a founder's id. Four of them have 10 or 20 relays there, so that 60% pledge without it. |
+| `FListsThatNameALateReport…`, `TheOnlyWitness…`, the two of `AnOldDisk` | Both versions. On version 5 the first and the last two keep one committee, and those two have ten seats. |
+| `CatchingUp.ACrowdOfSlow…`, `…EveryNodeServesTheLatest…` | The crowd is 22 newcomers beside 8 founders. The stall lasts as long, but every relay has a seat, and half of the nodes only follow. |
+| `Partitions.OnlyTheSideWithAQuorum…` | The first form is back for version 4. Version 5 also spans a handover, with 15% of colluders, whom the near side needs. |
+| `Tickets.StayWithANodeWithoutSeats…` | It is back as it first was, since a key on two machines now pledges. |
+| `faults.egress.restart_asks_no_relay_around_a_proxy` | New |
+| Still on version 4 alone | `SilentNewcomers`, whose eviction only version 4 has. `Epochs.WhereBlocksAreLarge…`, which runs 256 of 30,000 relays. And `ThinLines.LoseLittleMore…`, whose bound is one seed's figure. |
+
 `operator.walk_through_test` failed one run in four under version 5. With terms of two epochs, the second committee is drawn before anybody has reported, and so has three of the four founders. The test now waits for the third term, and demands the same.
 A model that did not write the change judged it as strict. `faults.directory_feed` now also waits through the null date that a starting node shows.

@@ -10,7 +10,7 @@ A new committee inside the same log would spare them that. But nobody can tell a
 
 ## The design in brief
 
-The *electorate* is the regulars of version 5: the qualified relays that reported last, one for each of the network's places. A *roster quorum* is 60% of this epoch's electorate, and also 60% of the last one's.
+The *electorate* is the regulars of version 5: the qualified relays that reported last, one for each of the network's places. A *roster quorum* is 60% of this epoch's electorate, and also 60% of the last one's. Pledges [have since become fewer](#fewer-pledges).
 
 1. **No epoch is decided without a roster quorum's pledges.** A *pledge* is one bit in the relay's report. It says that the relay still follows this committee.
 2. **A *record* names a new committee, and the epoch at which it begins.** It is valid once a roster quorum endorses it.
@@ -33,7 +33,6 @@ It needs no second round, list of survivors, outside seed or clock.
 | Take back an endorsement when the old committee returns | The endorser cannot know that the record is not valid somewhere. | Its promise ends at the record's first epoch. If it has blocked the log, a second command ends that. |
 
 **The price.** Today a log with under 60% of its relays goes on while its committee does, and is complete down to half. Now it pauses, and while it pauses it cannot log that the dead were unlisted. So maintainers must unlist dead relays before they reach 40%, and straight after a restart. Silence never lowers the number of places, so a slow decline ends the same way, and nodes must warn once under 80% pledge.
-At exactly 40% dead, every survivor is needed in each epoch until then. A quorum of 59% would still be safe, if that slack is wanted.
 
 ## The options that lost
 
@@ -51,7 +50,7 @@ Names in capitals are bugs that can be planted in the model. [Its counterexample
 | The record is leave enough for its first epoch (`NEW_COMMITTEE_SKIPS_GATE`) | A first record is valid unseen, and its committee seals after a second record has replaced it. |
 | 60% of the last sealed roster alone (`ONE_ELECTORATE`) | The unseen block 701 changes the electorate. Relays that never endorsed are a quorum of the new one, and pledge for 702. |
 | Only endorsements need a ticket (`ANY_STORE_PLEDGES`) | An endorser's disk is restored. It has forgotten its promise, and pledges to the old committee. |
-| A ticket counts as soon as it is named (`NEW_TICKET_SPEAKS`) | The restored disk draws a ticket, the unseen block 701 names it, and it pledges for 702. |
+| A ticket counts as soon as it is named (`NEW_TICKET_PLEDGES`) | The restored disk draws a ticket, the unseen block 701 names it, and it pledges for 702. |
 
 ## The draw
 
@@ -107,7 +106,7 @@ Maintainers' signatures do not travel with endorsements. Each node polls for the
 
 ### What is left
 
-- **A new disk is silent for two epochs,** and so is the old one once the new ticket is named. So losses in two epochs in a row add up: a quarter of the disks in each stops the log for good, where version 4 goes on. Even the old disks do not help then. Pledges that count for one set each would let the two disks speak together. That needs no sealed byte, but a new model.
+- **A record still needs both electorates.** So disks that were lost in the epoch before a stall add to that stall's losses. An endorser that has seen the stalled epoch's pledges could vouch for the former set, but the record would have to say so.
 - **The old side may call its orphan the latest until the next close.** If its lists were on time, that close comes before the new side has any verdict. If its committee reassembled late, it can be an epoch and a half after.
 - **An orphan whose every seal is lost has no new receipts.** One node may have sealed it, given receipts and died, as a model that wrote none of this found. The survivors then said `skipped`. Now nodes ask a few peers for each recent orphan's decision, keep its block for good, and answer from that.
 - Skipped numbers count as hours where the 30 days of trust are reckoned by epochs, so each restart adds a day or two.
@@ -138,6 +137,30 @@ These are computed. `Restart.OfALargeNetworkSeats256` runs 10,000.
 | Its proof, with 18,000 endorsers | 1.6 MB: 0.58 MB of signatures, 0.96 MB of keys, and 0.1 MB for the state |
 | Two million clients | 3.3 TB, or half an hour of 3,600 mirrors at 4 Mbit/s |
 
+## Fewer pledges
+
+As first built, the gate was a roster quorum, as a record's is. That had two faults. [Lost disks of two epochs added up](bugs/lost-disks-of-two-epochs-add-up.md), and [after two fifths had died every survivor was needed](bugs/every-survivor-was-needed-for-a-day.md).
+
+Call the stores that hold a state's tickets its *voices*. The gate of 702 has one job: to show that no record has replaced block 701. Those who could endorse such a record are the voices of 701. So the voices of 702 need not pledge at all, and a voice of 701 can pledge as soon as it has seen the seal.
+A record's first epoch still needs both sets.
+
+| Option | Result |
+|---|---|
+| The old disk and the new each pledge for one of the two sets | This was the first idea, and it does not mend the case. Both quarters' old disks are voices of the former set, and are gone. The current set turned out to be needless. |
+| **Only the former set pledges** | Old disks that return end a pause, and a key on two machines pledges. By itself it does not mend the case either. |
+| Every relay pledges as the epoch opens | That mends it, at a further 68 B and one signature check for each relay in every epoch, through each node: 2 MB and 1.6 s at 30,000. |
+| **Ten relays do so for each disk that the last block replaced,** by lot | A calm epoch pays nothing. If r% were replaced and 40% go next, about 4r% of those have pledged. From 10% on, all have. |
+| A gate of 58% | It is safe, but gives two points of slack, and none to a small network. Not built. |
+| The electorate shrinks to those who report, and a quorum is half of it plus 10% of the places | It is safe by the same sum, and gives a second restart slack too. But it changes the state, the proof and every client. Not built. |
+| **Regulars that are away do not endorse, and so need not pledge** | It changes no sealed byte. To excuse all who are away would bar too many from a restart when they return. So it begins at 30% away, and ends at a tenth of the places. |
+
+The excused are known two epochs after a restart, so until then every relay pledges as the epoch opens. A survivor is then needed from its endorsement until the first verdict, where it was for 25 epochs.
+The price is one case. Two fifths are away, the log goes on, and then they return just as two other fifths die. A tenth is then barred, so half can endorse, where 60% could.
+
+The first draft let the current set alone pledge in a record's first epoch. It passed the usual runs of the model, 60 seeds of the simulator and every test, and then forked in a deep run, with three records (`NEW_TICKET_PLEDGES_AFTER_A_RECORD`).
+One record builds on the orphan, which has moved a ticket, and the new disk pledges for it. Another is from the base, and the old disk endorses a third that continues that one. The usual runs now have that size.
+Nor may that epoch excuse anybody (`RECORD_EXCUSES`), since the excused may still endorse a record that builds on the orphan.
+
 ## The model
 
 Three honest groups have 40%, 21% and 24%, beside 15% colluders who sign everything. So the two smaller ones and the colluders are exactly a quorum. [spec/README.md](../spec/README.md#the-restart) lists the runs and the planted bugs.
@@ -157,7 +180,7 @@ The search stops at the first block in a record's range, which may be some steps
 | `NEW_COMMITTEE_SKIPS_GATE` | A and C endorse 0→3, whose committee decides 3, and then 4 as C and B pledge. A and C have also endorsed 0→4. |
 | `ONE_ELECTORATE` | B and C endorse 0→3. Block 1 makes A 46% of the electorate, and A's pledges alone decide 2. |
 | `ANY_STORE_PLEDGES` | A's second store pledges for 1, 2 and 3, with C. Its first store and B endorse 1→4. |
-| `NEW_TICKET_SPEAKS` | Block 1 names A's second store, which pledges for 2 and 3, with B. Its first store and C endorse 0→3. |
+| `NEW_TICKET_PLEDGES` | Block 1 names A's second store, which pledges for 2 and 3, with B. Its first store and C endorse 0→3. |
 
 The model's runs in `spec/check` take 65 s of processor time. These larger ones all held, once each, with spin 6.5.2 and `gcc -O2` on one core of a busy machine. `--deep` repeats them.
 

@@ -13,4 +13,5 @@ Status: open
 
 - **Why no bar does better.** The two logs differ only in which relays collude. So nodes that avoid the stall give colluders, with one relay that is late or dead, a veto on leaving the old rules. With 256 seats of 9,000 relays they need no such help.
   The stall ends when honest operators upgrade, and that veto would never end.
+- **No later release can mend it.** Nodes now run no version before 4, so only release 0.4.0 and older ones take part in that switch. What is left here is the frozen rule that recomputes it, which must not change.
 - **Test.** `Upgrade.FromVersion2IsNotStartedWithoutAQuorumByFalseSignals`.

@@ -30,4 +30,6 @@ Status: open
   Two others fail there, as they would with release 0.4.0. Relays that go back just as reports are due have no time to report, so their last signals stand. If they and the dead are half of the relays, the draw takes that for a stall, and seats them.
 - **Why the switch to version 5 keeps that window.** Version 4 fixes the draw and the switch as the term's last epoch opens. Whoever goes back in that epoch is seated, and no node has a choice left. The two mends above would win back only the epoch before, and only if half of the relays miss it.
   The log then waits, loses nothing, and goes on once those nodes are upgraded again, as each tells its operator. [Two more attempts failed](../version-5.md#the-switch-from-version-4), and version 5 closes the window for later switches.
-- **Tests.** `NewRules.GoOnOnceThoseThatWentBackTooLateHaveUpgradedAgain` shows that. `NewRules.SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue` and `NewRulesInASmallNetwork.WaitIfMostGoBackJustAsReportsAreDue` are expected to fail.
+- **A restart from the last epoch of version 4 ends the stall** if 60% of the relays still run version 5. The two expected failures leave 50% and 29%, and [no restart is safe](../restart.md#what-is-impossible) with so few.
+  The others look just like relays that have upgraded again behind a partition, where they and the colluders could restart the log themselves.
+- **Tests.** `NewRules.GoOnOnceThoseThatWentBackTooLateHaveUpgradedAgain` and `NewRules.GoOnByARestartIfThreeFifthsStillRunThem` show the two ways out. `NewRules.SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue` and `NewRulesInASmallNetwork.WaitIfMostGoBackJustAsReportsAreDue` are expected to fail.

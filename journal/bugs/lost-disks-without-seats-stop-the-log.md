@@ -1,9 +1,12 @@
-# Lost disks stop the log for good, though no seat lost one
+# The log stops if over 40% of the disks are lost in one epoch, though no seat lost one
 
 Status: open
 
-- **Found** by a model that wrote none of the restart, in the simulator.
-- **What happens.** A quarter of the relays lose their disks in one epoch, and another quarter in the next. Every node runs, and the committee is whole. Only half of the regulars pledge, so the log waits. No restart is possible either, so it takes the old disks or a new launch. Version 4 goes on.
-- **Cause.** A new store has forgotten what its key endorsed, so it pledges only once it holds the tickets of two states. The second quarter's tickets need a block, and that block needs their pledges. With 15% silent, 13% in each epoch are enough. A key that runs on two machines does not pledge either, since its ticket keeps moving.
-- **Why it is hard.** If a new store pledged sooner, the model would fork: see `NEW_TICKET_SPEAKS` and `ANY_STORE_PLEDGES` in [the restart's design](../restart.md#the-options-that-lost). A fix must show some other way that the lost stores endorsed nothing.
-- **Test.** `LostTickets.OfAQuarterOfTheRelaysInEachOfTwoEpochsStopNothing`, which is expected to fail.
+- **Known** since [the losses of two epochs](lost-disks-of-two-epochs-add-up.md) no longer add up. It is what remains of that.
+- **What happens.** Half of the relays lose their disks before they have pledged. Every node runs, and the committee is whole. The log waits, and no restart is possible. It goes on when enough old disks return, and otherwise takes a new launch. Version 4 goes on.
+- **Why nothing safe can do better.** Take a second world, in which the old disks were not lost. They run on behind a partition, and the new ones are second machines. The side with the committee gets the same messages in both.
+  With 15% of colluders, 45% on the far side are 60%, so they can restart the log there. If the near side could go on in the first world, it would in the second, and reach the new committee's epochs.
+  The same happens without a partition if those disks endorse a record and are then lost. So a mend must give up the restart at 60%, or the promise that a restored disk or a second machine is harmless.
+  That covers a loss of 45% or more. The five points below it are the margin for an electorate in which colluders have up to 20%.
+- **Tried.** Letting new disks pledge sooner forks the model: `NEW_TICKET_PLEDGES` and `ANY_STORE_PLEDGES`.
+- **Tests.** `LostDisksWithoutSeats.OfHalfTheRelaysInOneEpochStopNothing` is expected to fail. `LostTickets.OfHalfTheRelaysMayStillRestartTheLogElsewhereWithTheColluders` is the other world.

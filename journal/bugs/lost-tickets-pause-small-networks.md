@@ -15,5 +15,6 @@ Status: open
   The honest on this side see the same messages whether or not that happens. So whatever lets them decide can fork, within the assumptions of "no fork".
   A mend must therefore give up either f faulty seats, for 15%, or the promise that a second machine is harmless.
 - The same argument covers keys that are moved without their folders in a stall, and an old disk that returns just after its seat has passed to the new one, beside f silent seats. The new disk may have voted since.
-- **Since version 5** [a restart](../restart.md) ends the pause, if 60% of the relays have kept their tickets. Four of seven are 57%.
+- **Since version 5** [a restart](../restart.md) ends the pause, if 60% of the relays have kept their tickets. Four of seven are 57%, and no lower bar is safe at that size: two groups of four may share just the one relay that 15% allows to collude.
+  The log cannot [excuse](../restart.md#fewer-pledges) the three either, since that takes a block.
 - **Tests.** `LostTickets.OfThreeSeatsOfSevenStopNothing` is expected to fail. `LostTickets.OfThreeSeatsOfSevenMayStillSealElsewhereWithFColluders` is the other world.

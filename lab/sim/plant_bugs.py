@@ -170,16 +170,14 @@ BUGS_FOR_SCENARIOS = [
 ]
 
 PROMISES = "protocol/epoch/promises.cc"
-SPEAKS_NOW = "if (electorate.current.has(place) && !now.contains(key)) continue;"
-SPOKE_BEFORE = "if (electorate.former.has(place) && !before.contains(key)) continue;"
 # Mostly those of spec/restart.pml. `simulate --restarts` must catch them.
 BUGS_FOR_RESTARTS = [
     Bug("no-gate", "protocol/epoch/open_epoch.cc", "promises_.passes_gate() && cutoff_", "cutoff_"),
-    Bug("pledge-ignores-floor", PROMISES, "context_.epoch() < local_.floor() ?", "false ?"),
+    Bug("pledge-ignores-floor", PROMISES, " || epoch < local_.floor()", ""),
     Bug("floor-may-repeat", PROMISES, "record.first_epoch() <= floor", "record.first_epoch() < floor"),
     Bug("endorse-before-sync", PROMISES, "outbox_.commit(Urgency::kBeforeSends);", ""),
-    Bug("any-store-speaks", PROMISES, f"{SPEAKS_NOW}\n    {SPOKE_BEFORE}", ""),
-    Bug("new-ticket-speaks", PROMISES, SPOKE_BEFORE, ""),
+    Bug("any-store-speaks", PROMISES, "if (held.contains(secret->public_key())) voices", "voices"),
+    Bug("new-ticket-pledges", PROMISES, "voices_in(epoch - 1)", "voices_in(epoch)"),
     Bug("no-bare-pledges", PROMISES, "publisher_.publish(kPledges, std::move(pledges));", ""),
     Bug("floor-forgotten-at-start", NODE, "archive.get(kLastEndorsed)", "std::optional<Bytes>()"),
     Bug("no-tickets-to-go-back-to", HELD, "back_from(state.epoch, 2)", "back_from(state.epoch, 1)"),

@@ -2,6 +2,7 @@
 
 #include "log/restart_proof.h"
 #include "protocol/epoch/promises.h"
+#include "roster/absence.h"
 
 namespace driftway::sim {
 
@@ -21,8 +22,7 @@ void PromiseWatch::on_outcome(std::span<const Write> writes) {
       if (const auto* items = std::get_if<Items>(&record)) note_pledges(*items);
     }
     if (key.table == Table::kDecision && reference_[key.epoch].context->takes_attendance()) {
-      demand(could_be_quorum(key.epoch, pledges_.contains(key.epoch) ? pledges_.at(key.epoch) : Bitmap{}),
-             "Gate: epoch {} is decided, and too few have pledged for it", key.epoch.value);
+      demand(could_pass_gate(key.epoch), "Gate: epoch {} is decided, and too few have pledged for it", key.epoch.value);
     } else if (key.table == Table::kRestart) {
       const Restart restart = decode<RestartProof>(*value).restart;
       demand(could_be_quorum(restart.record.stalled_epoch(), restart.endorsers),
@@ -77,13 +77,29 @@ void PromiseWatch::on_endorsements(const Machine& honest, const Endorsements& se
 }
 
 // Stated apart from Electorate, so that a mistake there cannot hide here.
-bool PromiseWatch::could_be_quorum(Epoch epoch, Bitmap places) const {
+bool PromiseWatch::carries(Epoch epoch, Bitmap places, const Bitmap& regulars) const {
   const Electorate& electorate = reference_[epoch].context->electorate;
   for (std::uint32_t place = 0; place < electorate.keys.size(); ++place) {
     if (population_.colludes(electorate.keys[place])) places.add(place);
   }
-  const auto carries = [&](const Bitmap& regulars) { return 5 * (places & regulars).count() >= 3 * regulars.count(); };
-  return carries(electorate.current) && carries(electorate.former);
+  return 5 * (places & regulars).count() >= 3 * regulars.count();
+}
+
+bool PromiseWatch::could_be_quorum(Epoch epoch, const Bitmap& endorsers) const {
+  const Electorate& electorate = reference_[epoch].context->electorate;
+  return carries(epoch, endorsers, electorate.current) && carries(epoch, endorsers, electorate.former);
+}
+
+bool PromiseWatch::could_pass_gate(Epoch epoch) const {
+  const Context& context = *reference_[epoch].context;
+  Bitmap places = pledges_.contains(epoch) ? pledges_.at(epoch) : Bitmap{};
+  if (records_.contains(context.state.previous_block)) return could_be_quorum(epoch, places);
+  const Context& last = *reference_[epoch - 1].context;
+  const std::vector<PublicKey>& keys = context.electorate.keys;
+  for (const std::uint32_t place : excused_regulars(last.electorate.current, last.state.roster).members()) {
+    places.add(std::ranges::find(keys, last.electorate.keys[place]) - keys.begin());
+  }
+  return carries(epoch, places, context.electorate.former);
 }
 
 // The step of the argument that needs no quorum, and so fails first.
@@ -92,9 +108,11 @@ void PromiseWatch::check_each_key() const {
   for (const auto& [hash, endorsed] : records_) {
     const Epoch stalled = endorsed.record.stalled_epoch();
     const Electorate& electorate = reference_[stalled].context->electorate;
+    const Bitmap excused = excused_regulars(electorate.current, reference_[stalled].context->state.roster);
     for (const auto& [place, signature] : endorsed.signatures) {
       const PublicKey& key = electorate.keys[place];
       if (population_.colludes(key)) continue;
+      demand(!excused.has(place), "Promise: a key that epoch {} excuses has endorsed a record", stalled.value);
       demand(endorsed_for.emplace(stalled, endorsed.record.first_epoch(), place).second,
              "Promise: an honest key has endorsed two records that go from epoch {} to {}", stalled.value,
              endorsed.record.first_epoch().value);
@@ -117,7 +135,7 @@ void PromiseWatch::check_for_forks() const {
     demand(first_epochs.insert(record.first_epoch()).second,
            "No fork: colluders can make two records valid that begin at epoch {}", record.first_epoch().value);
     for (const auto& [epoch, pledgers] : pledges_) {
-      demand(epoch <= record.stalled_epoch() || epoch >= record.first_epoch() || !could_be_quorum(epoch, pledgers),
+      demand(epoch <= record.stalled_epoch() || epoch >= record.first_epoch() || !could_pass_gate(epoch),
              "No fork: colluders can pass the gate of epoch {}, and make a record valid that goes from {} to {}",
              epoch.value, record.base.value, record.first_epoch().value);
     }

@@ -29,7 +29,9 @@ class PromiseWatch {
   Bitmap honest_pledges_in(const Items& items) const;
   void note_pledges(const Items& items);
   void on_endorsements(const Machine& honest, const Endorsements& sent);
-  bool could_be_quorum(Epoch epoch, Bitmap places) const;
+  bool carries(Epoch epoch, Bitmap places, const Bitmap& regulars) const;
+  bool could_be_quorum(Epoch epoch, const Bitmap& endorsers) const;
+  bool could_pass_gate(Epoch epoch) const;
   void check_for_forks() const;
   void check_each_key() const;
 

@@ -79,7 +79,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Only {{ $value }}% of the network's regular relays pledge"
-          description: "The log stops below 60%. Its maintainers should unlist the relays that are gone."
+          description: "The log can stop below 60%. Its maintainers should unlist the relays that are gone."
       - alert: DriftwayEpochIncomplete
         expr: max without (instance) (driftway_last_epoch_incomplete) == 1
         labels: {severity: warning}

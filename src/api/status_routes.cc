@@ -266,7 +266,7 @@ HttpResponse metrics(const Call& call) {
   if (const auto all = network_relays(call))
     gauge("network_relays", "All of the network's relays, by the last verdict.", *all);
   if (const auto pledged = view.restart.last_pledged_percent) {
-    gauge("pledged_percent", "The regular relays that pledged in the last epoch. The log stops below 60.", *pledged);
+    gauge("pledged_percent", "The regular relays that pledged in the last epoch. The log can stop below 60.", *pledged);
   }
   gauge("lacks_pledges", "1 while a closed epoch waits for pledges.", int{view.restart.lacks_pledges});
   gauge("stalled", "1 once the open epoch is so overdue that the node would endorse a restart.",

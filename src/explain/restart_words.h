@@ -12,7 +12,7 @@ inline constexpr const char* kWhatEndsAStall =
 
 inline std::string few_pledges_words(std::uint32_t percent) {
   return fmt::format(
-      "only {}% of the network's regular relays pledged in the last epoch, and the log stops below {}%. Its "
+      "only {}% of the network's regular relays pledged in the last epoch, and the log can stop below {}%. Its "
       "maintainers should unlist those that are gone",
       percent, kQuorumPercent);
 }

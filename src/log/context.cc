@@ -118,8 +118,7 @@ Committee next_committee_of(const Network& network, const State& state) {
   const Epoch start = network.genesis.term_start(state.epoch);
   const auto has_reported = [&](const Relay& relay) { return relay.last_report >= start; };
   if (start != Epoch{0} && std::ranges::none_of(state.roster, has_reported)) return state.committee;
-  return seat_from(pool_among(participation_of(state).regulars, state.roster, state.epoch, state.beacon), seats,
-                   state.beacon);
+  return seat_from(pool_among(participation_of(state).regulars, state.roster, state.beacon), seats, state.beacon);
 }
 
 }  // namespace driftway

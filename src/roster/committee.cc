@@ -1,6 +1,7 @@
 #include "roster/committee.h"
 
 #include "base/random.h"
+#include "roster/absence.h"
 #include "roster/listing.h"
 
 namespace driftway {
@@ -104,15 +105,16 @@ std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Ro
 
 std::size_t least_pool(const Roster& roster) { return three_quarters_of(most_steady_at_once(roster)); }
 
-std::vector<const Relay*> pool_among(const Bitmap& regulars, const Roster& roster, Epoch epoch, const Digest& beacon) {
+std::vector<const Relay*> pool_among(const Bitmap& regulars, const Roster& roster, const Digest& beacon) {
   std::vector<const Relay*> relays;
   for (const std::uint32_t relay : regulars.members()) relays.push_back(&roster[relay]);
-  return pool_of(relays, epoch, three_quarters_of(relays.size()), beacon);
+  const std::optional<Epoch> attended = last_attended_close(regulars, roster);
+  return attended ? pool_of(relays, *attended + 1, three_quarters_of(relays.size()), beacon) : relays;
 }
 
 std::vector<const Relay*> pool_that_knows(RuleVersion version, const Bitmap& regulars, const Roster& roster,
                                           Epoch epoch, const Digest& beacon) {
-  std::vector<const Relay*> pool = pool_among(regulars, roster, epoch, beacon);
+  std::vector<const Relay*> pool = pool_among(regulars, roster, beacon);
   std::erase_if(pool, [&](const Relay* relay) {
     return relay->last_signal < version || rank_of(*relay, epoch).first != Fitness::kFit;
   });

@@ -45,9 +45,9 @@ std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Ro
 
 std::size_t least_pool(const Roster& roster);  // The three quarters above.
 
-// From version 5 on: the regulars (attendance.h) that were listed and reported at the last close, topped up to three
-// quarters of them. A small network then leaves seats out, rather than give them to the dead.
-std::vector<const Relay*> pool_among(const Bitmap& regulars, const Roster& roster, Epoch epoch, const Digest& beacon);
+// From version 5 on: the regulars (attendance.h) that were listed and reported at the last attended close (absence.h),
+// topped up to three quarters of them. A small network then leaves seats out, rather than give them to the dead.
+std::vector<const Relay*> pool_among(const Bitmap& regulars, const Roster& roster, const Digest& beacon);
 
 // Those of that pool that signalled `version` at the last close. Empty if they are under three quarters of the
 // regulars.

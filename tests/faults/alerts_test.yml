@@ -50,7 +50,7 @@ tests:
           - exp_labels: {severity: warning, job: driftway}
             exp_annotations:
               summary: "Only 79% of the network's regular relays pledge"
-              description: "The log stops below 60%. Its maintainers should unlist the relays that are gone."
+              description: "The log can stop below 60%. Its maintainers should unlist the relays that are gone."
       - {alertname: DriftwayRelaysNotOffered, eval_time: 23h}
       - alertname: DriftwayRelaysNotOffered
         eval_time: 25h

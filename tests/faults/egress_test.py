@@ -11,7 +11,7 @@ import sys
 import threading
 import unittest
 
-from network import PROGRAM, PROGRAMS, PUBLIC_PORT, ROOT, NetworkTest, attempt, need, run
+from network import PEER_PORT, PROGRAM, PROGRAMS, PUBLIC_PORT, ROOT, NetworkTest, attempt, need, run
 
 ONION = "a" * 56 + ".onion"
 HERE = "10.0.0.1"
@@ -228,6 +228,21 @@ class EgressTest(NetworkTest):
         self.assertEqual(dialled, set())
         self.assertIn("would go around the proxy that all_proxy names", done.stdout + done.stderr)
         self.assertTrue(self.watched(PROGRAM, *words, all_proxy=SOCKS, no_proxy="*")[1])
+
+    def test_restart_asks_no_relay_around_a_proxy(self):
+        first, *others = self.found(5)
+        need(lambda: first.latest() >= 1, "a verdict")
+        for each in others[:2]:
+            each.stop()
+        need(lambda: first.status()["restart"]["stalled"], "the stall")
+        self.start(self.web_server(lambda path: first.request(path)[1]))
+        proposal = self.folder / "restart.txt"
+        command = [PROGRAM, "restart", "--node", f"http://{HERE}:{WEB_PORT}", "--out", proposal]
+        done, dialled = self.watched(*command, all_proxy=SOCKS)
+        self.assertEqual((done.returncode, dialled, proposal.exists()), (1, {(HERE, PROXY_PORT)}, False), done.stderr)
+        self.assertIn("would go around the proxy that all_proxy names", done.stderr)
+        done, dialled = self.watched(*command, all_proxy=SOCKS, no_proxy="*")
+        self.assertEqual((done.returncode, (first.addresses[0], PEER_PORT) in dialled), (0, True), done.stderr)
 
     def test_the_directory_is_downloaded_through_the_proxy(self):
         node, edition, key = self.machine(), self.folder / "edition.csv", self.folder / "directory.key"

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 import unittest
 
 from known_bugs import promise
@@ -102,17 +103,31 @@ class RestartableNetwork(NetworkTest):
         self.addCleanup(client.kill)
         return output.read_text
 
+    def start_clients(self, survivor, victim):
+        """A follower and a watch. Returns what checks that they, and a new client, have crossed a restart."""
+        listing = self.folder / "relays.json"
+        trust = ["--checkpoint", self.genesis, "--state"]
+        follow = ["fetch", "--follow", "--all", "--format", "json", "--out", listing]
+        follower = self.keep_running("follower", *follow, *trust, self.folder / "follower.state")
+        kept, lost = (f"{node.name}r0" for node in (survivor, victim))
+        watch = self.keep_running("watch", "watch", kept, lost, *trust, self.folder / "watch")
+        need(lambda: listing.exists() and "verifies 2 of the 2" in watch(), "the clients' first verdicts")
+
+        def check(first):
+            promise(until(lambda: json.loads(listing.read_text())["epoch"] > first), follower())
+            promise("restarted" in follower(), "the client does not tell its user")
+            promise(until(lambda: "lost verification" in watch()), watch())
+            promise("cannot be had" not in watch() and f'"{kept}"' not in watch(), watch())
+            promise(self.fetch("--state", self.folder / "new.state")[0] > first, "a new client gets no verdict")
+
+        return check
+
 
 class RestartTest(RestartableNetwork):
     def test_two_fifths_die_and_one_command_brings_every_node_and_client_back(self):
         nodes = self.found([1] * 10, "--term-epochs", 4)
         survivors, dead = nodes[:6], nodes[6:]
-        listing = self.folder / "relays.json"
-        trust = ["--checkpoint", self.genesis, "--state"]
-        follow = ["fetch", "--follow", "--all", "--format", "json", "--out", listing]
-        follower = self.keep_running("follower", *follow, *trust, self.folder / "follower.state")
-        watch = self.keep_running("watch", "watch", "n1r0", "n10r0", *trust, self.folder / "watch")
-        need(lambda: listing.exists() and "verifies 2 of the 2" in watch(), "the clients' first verdicts")
+        check_clients = self.start_clients(nodes[0], nodes[9])
         checkpoint = self.folder / "checkpoint.bin"
         run(PROGRAM, "checkpoint", "--genesis", self.genesis, "--node", survivors[0].url, "--out", checkpoint)
         promise("may be moving" in self.own.tool("restart", *self.published_by(0)).stderr, "a running log is restarted")
@@ -124,11 +139,7 @@ class RestartTest(RestartableNetwork):
         self.restart(*self.published_by(0))
         first = self.await_verdict_after_restart([*survivors, self.own])
 
-        promise(until(lambda: json.loads(listing.read_text())["epoch"] > first), follower())
-        promise("restarted" in follower(), "the client does not tell its user")
-        promise(until(lambda: "lost verification" in watch()), watch())
-        promise("cannot be had" not in watch() and '"n1r0"' not in watch(), watch())
-        promise(self.fetch("--state", self.folder / "new.state")[0] > first, "a new client gets no verdict")
+        check_clients(first)
         second = attempt("/usr/bin/python3", ROOT / "examples/verify.py", checkpoint, survivors[0].url)
         promise("n1r0," in second.stdout, second.stderr)
         said = need(lambda: re.search(r"(?s)pledges +only 60%.*", survivors[0].tool("status").stdout), "the warning")
@@ -143,6 +154,60 @@ class RestartTest(RestartableNetwork):
         promise(until(lambda: dead[0].latest() > first + 4 and dead[0].is_verified()), "a node that returns is lost")
         promise("the network was restarted" in dead[0].log.read_text(), "it does not say so")
         self.check_one_log([*survivors, dead[0]])
+
+    def test_28_percent_of_the_honest_die_and_the_colluders_look_alive_only_until_the_command(self):
+        """So the record may seat them. They then keep their links, and never endorse, pledge, vote or report."""
+        colluders, *honest = self.found([3] + [1] * 17, "--seats", 10, "--term-epochs", 6)
+        dead = [node for node in honest if node.status()["seats"]][:5]
+        survivors = [node for node in honest if node not in dead]
+        check_clients = self.start_clients(survivors[0], dead[0])
+        for node in dead:
+            node.stop(signal.SIGKILL)
+        self.await_stall([colluders, *survivors])
+        *signing, published = self.published_by(0)
+        proposal = self.folder / "restart.txt"
+        said = self.own.tool("restart", *signing, proposal).stderr
+        promise("75% of the relays can endorse" in said and "11 of the 11 new seats are up" in said, said)
+        colluders.process.send_signal(signal.SIGSTOP)
+        proposal.rename(published)
+        first = self.await_verdict_after_restart([*survivors, self.own])
+        check_clients(first)
+
+        promise(until(lambda: survivors[0].latest() > first + 6), "the next committee has no verdict")
+        colluders.process.send_signal(signal.SIGCONT)
+        promise(until(lambda: colluders.latest() > first + 6), "a node that was frozen is lost")
+        self.check_one_log([colluders, *survivors])
+
+    def test_after_a_restart_with_two_fifths_dead_the_log_bears_the_loss_of_a_survivor(self):
+        nodes = self.found([1] * 10, "--term-epochs", 12)
+        for node in nodes[6:]:
+            node.stop(signal.SIGKILL)
+        self.await_stall(nodes[:6])
+        self.restart(*self.published_by(0))
+        first = self.await_verdict_after_restart(nodes[:6])
+        need(lambda: nodes[0].status()["epoch"] > first + 2, "the first epoch that excuses the dead")
+        nodes[5].stop(signal.SIGKILL)
+        lost_in = nodes[0].epoch()
+        promise(until(lambda: all(node.epoch() > lost_in + 2 for node in nodes[:5])), "every survivor is needed")
+
+    def test_no_restart_is_needed_if_two_fifths_without_seats_lose_their_disks_in_each_of_two_epochs(self):
+        nodes = self.found([1] * 20, "--seats", 4, "--term-epochs", 48, epoch_seconds=8)
+        others = [node for node in nodes if not node.status()["seats"]]
+        member = next(node for node in nodes if node not in others)
+        for victims in (others[:8], others[8:]):
+            before = member.epoch()
+            need(lambda before=before: member.epoch() > before, "a new epoch")
+            time.sleep(1)
+            for node in victims:
+                node.stop(signal.SIGKILL)
+                shutil.rmtree(node.data)
+                node.start("--recover")
+        lost_in = member.epoch()
+        promise(
+            until(lambda: restart_of(member)["last_pledged_percent"] == 100 and member.epoch() > lost_in + 2),
+            "it stops",
+        )
+        self.check_one_log(nodes)
 
     def check_audit(self, node, stalled, first):
         checkpoint = re.findall(r'checkpoint = "(\d+:\w+)', node.log.read_text())[-1]

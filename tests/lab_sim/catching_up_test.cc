@@ -41,6 +41,25 @@ TEST(CatchingUp, ACrowdOfSlowNodesDoesNotTakeItselfForTheNetwork) {
   EXPECT_TRUE(scene.simulation.run_until([&] { return all_current(scene, behind); }, kTimeToHeal));
 }
 
+// Under version 5 so many can stay behind only if they have no places.
+TEST(CatchingUp, ACrowdOfSlowNewcomersDoesNotTakeItselfForTheNetwork) {
+  Scene scene({.honest_nodes = 8, .honest_relays = 8, .term_epochs = 100, .most_changes = 22});
+  scene.run_epochs(1);
+  for (int each = 0; each < 22; ++each) scene.list(scene.start_newcomer());
+  scene.run_epochs(12);  // Their credit then outlasts their absence, so they stay each other's neighbours.
+  ASSERT_EQ(scene.state().roster.size(), 30);
+  scene.simulation.disturb(kUntilHealed);
+  std::vector<Machine*> behind = scene.simulation.honest_machines();
+  behind.erase(behind.begin(), behind.begin() + 8);
+  std::ranges::for_each(behind, &Machine::kill);
+  scene.run_epochs(3);
+  for (Machine* machine : behind) {
+    machine->extra_job_time = Seconds{4};
+    machine->start();
+  }
+  EXPECT_TRUE(scene.simulation.run_until([&] { return all_current(scene, behind); }, kTimeToHeal));
+}
+
 TEST(CatchingUp, NodesThatReachOnlyEachOtherWaitForTheNetwork) {
   Scene scene(few_seats());
   const std::vector<Machine*> behind = leave_behind(scene, 12);
@@ -201,25 +220,34 @@ TEST(CatchingUp, NodesOnTheSmallSideOfAPartitionDoNotVouchForEachOther) {
   EXPECT_FALSE(scene.simulation.run_until([&] { return std::ranges::any_of(cut.sides, is_caught_up); }, Seconds{120}));
 }
 
-// The four lost seats are no quorum, even with the two that colluders could hold. Half of the nodes have no seat.
-TEST(CatchingUp, EveryNodeServesTheLatestThroughAStallThatEnoughSeatsSitOut) {
-  Scene scene(on_version_4(
-      {.honest_nodes = 19, .honest_relays = 19, .seats = 10, .epoch_length = Seconds{240}, .term_epochs = 100}));
+// Just over f seats are lost. They are no quorum, even with those that colluders could hold.
+void expect_the_latest_through_a_stall(const Shape& shape, Time stall) {
+  Scene scene(shape);
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{10});
   scene.simulation.disturb(kUntilHealed);
   std::vector<Machine*> living;
-  int seats_lost = 0;
+  std::size_t seats_lost = 0;
   for (Machine& machine : scene.simulation.machines) {
-    const bool goes = machine.view().seats.empty() ? machine.host % 4 == 0 : ++seats_lost <= 4;
+    const bool goes =
+        machine.view().seats.empty() ? machine.host % 4 == 0 : ++seats_lost <= Thresholds{shape.seats}.one_honest();
     goes ? machine.lose_power() : living.push_back(&machine);
   }
   const Epoch stalled = scene.open_epoch();
-  EXPECT_FALSE(scene.simulation.run_until([&] { return !all_current(scene, living); }, Seconds{900}));
+  EXPECT_FALSE(scene.simulation.run_until([&] { return !all_current(scene, living); }, stall));
   living.front()->restart();
   living.back()->restart();
   EXPECT_TRUE(scene.simulation.run_until([&] { return all_current(scene, living); }, Seconds{30}));
   EXPECT_EQ(scene.open_epoch(), stalled);
+}
+
+// Half of the nodes have no seat. From half an epoch after the close, version 5 needs answers from 55% of the relays,
+// since the others could have restarted the log.
+TEST(CatchingUp, EveryNodeServesTheLatestThroughAStallThatEnoughSeatsSitOut) {
+  Shape shape{.honest_nodes = 19, .honest_relays = 19, .seats = 10, .epoch_length = Seconds{240}, .term_epochs = 100};
+  expect_the_latest_through_a_stall(on_version_4(shape), Seconds{900});
+  shape.seats = shape.followers = 19;
+  expect_the_latest_through_a_stall(shape, Seconds{900});
 }
 
 TEST(CatchingUp, NoNodeWithdrawsItsLatestWhileEpochsAreSealedAsUsual) {

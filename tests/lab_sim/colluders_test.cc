@@ -20,11 +20,15 @@ TEST_P(InFSeats, EveryEpochIsOnTimeAndSavesEveryHonestReport) {
 
 INSTANTIATE_TEST_SUITE_P(Colluders, InFSeats, testing::ValuesIn(all_tricks()));
 
+struct ColludersUnder : testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Version, ColludersUnder, kBothVersions, testing::PrintToStringParamName());
+
 // One node holds both of the colluders' seats, so as leader it can sign f lists.
-TEST(Colluders, FListsThatNameALateReportDoNotGetItSaved) {
+TEST_P(ColludersUnder, FListsThatNameALateReportDoNotGetItSaved) {
   Shape shape = five_and_two_colluders();
   shape.colluding_nodes = 1;
-  Scene scene(on_version_4(shape), {{Trick::kSlipInLate}});
+  if (GetParam() == 5) shape.term_epochs = 100;  // Their late reports would cost them their seats.
+  Scene scene(on_version(GetParam(), shape), {{Trick::kSlipInLate}});
   scene.run_epochs(1);
   std::size_t late_reports = 0;
   for (int round = 0; round < 12; ++round) {
@@ -46,8 +50,8 @@ Shape three_and_a_colluder() {
   return {.honest_nodes = 3, .honest_relays = 3, .colluding_nodes = 1, .colluding_relays = 1, .real_audit = true};
 }
 
-TEST(Colluders, TheOnlyWitnessLeavesNothingToJudgeWhileItIsSilentAndTheLogGoesOn) {
-  Scene scene(on_version_4(three_and_a_colluder()));
+TEST_P(ColludersUnder, TheOnlyWitnessLeavesNothingToJudgeWhileItIsSilentAndTheLogGoesOn) {
+  Scene scene(on_version(GetParam(), three_and_a_colluder()));
   scene.run_epochs(2);
   for (Machine* node : scene.simulation.honest_machines()) {
     ++node->installation.settings.relays.front().description.claim.position.longitude_tenths;
@@ -56,7 +60,10 @@ TEST(Colluders, TheOnlyWitnessLeavesNothingToJudgeWhileItIsSilentAndTheLogGoesOn
   scene.run_epochs(1);
   scene.node(3).kill();
   scene.heal_and_recover();
-  EXPECT_FALSE(scene.last_sealed().statement->complete);
+  EXPECT_EQ(scene.last_sealed().statement->complete, GetParam() == 5);  // It goes by the reports alone.
+  for (const Finding& finding : scene.verdict(scene.open_epoch() - 1).findings) {
+    EXPECT_NE(finding.status, Status::kVerified);
+  }
   EXPECT_EQ(scene.last_sealed().block->header.reports, 3);
 
   scene.node(3).start();

@@ -52,18 +52,33 @@ TEST(Disks, ASilentlyRolledBackNodeMeetsItsOwnSignatureAndAbstains) {
   EXPECT_THAT(scene.node(2).view().abstains_because, testing::HasSubstr("lost votes"));
 }
 
-TEST(Partitions, OnlyTheSideWithAQuorumGoesOnThoughColludersAreOnBoth) {
-  Shape shape = five_and_two_colluders();
-  shape.term_epochs = 100;  // A later committee would leave out the far side, and give the colluders over f seats.
+// The far side has f seats, so the near one needs the colluders. It lasts through a handover.
+void expect_only_the_near_side_to_go_on(const Shape& shape) {
   Scene scene(shape, {{Trick::kEquivocate, Trick::kEchoVotes}});
   scene.senders.share = 0.5;
   scene.run_epochs(1);
-  scene.faults.partition({{{0, 1}, {1, 1}}}, kUntilHealed);
+  Cut cut;
+  for (Host host = 0; host < Thresholds{shape.seats}.most_faulty(); ++host) cut.sides[host] = 1;
+  scene.faults.partition(cut, kUntilHealed);
   scene.simulation.run_for(4 * scene.simulation.shape.epoch_length + Seconds{60});
   EXPECT_EQ(scene.node(0).head().epoch, Epoch{1});
-  EXPECT_EQ(scene.node(4).head().epoch, Epoch{5});
+  EXPECT_EQ(scene.node(shape.honest_nodes - 1).head().epoch, Epoch{5});
   scene.senders.timings = {Timing::kInTime};
   scene.heal_and_recover();
+}
+
+// Version 5 leaves the far side out of the next committee. That is safe with 15% of colluders, and not with 29%.
+TEST(Partitions, OnlyTheSideWithAQuorumGoesOnThoughColludersAreOnBoth) {
+  Shape shape = five_and_two_colluders();
+  expect_only_the_near_side_to_go_on(on_version_4(shape));
+  shape.term_epochs = 100;
+  expect_only_the_near_side_to_go_on(shape);
+  expect_only_the_near_side_to_go_on({.honest_nodes = 17,
+                                      .honest_relays = 17,
+                                      .colluding_nodes = 3,
+                                      .colluding_relays = 3,
+                                      .seats = 20,
+                                      .epoch_length = Seconds{240}});
 }
 
 // This is beyond the assumptions. Each half of the honest is a quorum with the colluders.

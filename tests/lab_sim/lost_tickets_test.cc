@@ -1,4 +1,6 @@
 // What becomes of a network whose seats have lost their tickets.
+#include <ranges>
+
 #include "protocol/epoch/journal.h"
 #include "tests/lab_sim/scene.h"
 #include "tests/support/known_bug.h"
@@ -44,26 +46,97 @@ TEST(LostTickets, OfTheIncomingSeatsAloneStopNothing) {
   }
 }
 
-// None has a seat, and each quarter has its new tickets in the log before the next loses its disks.
-TEST(LostTickets, OfAQuarterOfTheRelaysInEachOfTwoEpochsStopNothing) {
-  const auto goes_on = [](const Shape& shape) {
-    Scene scene(shape);
+// The four seats keep their disks.
+struct LostDisksWithoutSeats : testing::TestWithParam<int> {
+  LostDisksWithoutSeats() {
     scene.run_epochs(2);
     scene.simulation.disturb(kUntilHealed);
-    std::vector<Machine*> others = scene.simulation.honest_machines();
+    others = scene.simulation.honest_machines();
     std::erase_if(others, [](const Machine* node) { return !node->view().seats.empty(); });
-    for (const std::size_t first : {0, 5}) {
-      scene.simulation.run_for(Seconds{10});
-      for (Machine* node : std::span(others).subspan(first, 5)) scene.faults.lose_disk(*node, Loss::kEmptied, {});
-      scene.run_to_close(Seconds{30});
-    }
-    scene.simulation.run_for(2 * shape.epoch_length);
-    return scene.open_epoch() > Epoch{3};
-  };
-  const Shape shape{
-      .honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24};
-  EXPECT_TRUE(goes_on(on_version_4(shape)));
-  KNOWN_BUG("lost-disks-without-seats-stop-the-log", goes_on(shape));
+  }
+
+  void lose_in_this_epoch(std::size_t first, std::size_t count) {
+    scene.simulation.run_for(Seconds{10});
+    for (Machine* node : std::span(others).subspan(first, count)) empty_disk(scene, node->host);
+    scene.run_to_close(Seconds{30});
+  }
+
+  Scene scene{on_version(
+      GetParam(),
+      {.honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24})};
+  std::vector<Machine*> others;
+};
+INSTANTIATE_TEST_SUITE_P(Version, LostDisksWithoutSeats, kBothVersions, testing::PrintToStringParamName());
+
+TEST_P(LostDisksWithoutSeats, OfAQuarterOfTheRelaysInEachOfTwoEpochsStopNothing) {
+  for (const std::size_t first : {0, 5}) lose_in_this_epoch(first, 5);
+  EXPECT_EQ(scene.open_epoch(), Epoch{4});
+  scene.run_epochs(2);
+  EXPECT_TRUE(scene.last_sealed().statement->complete);
+}
+
+TEST_P(LostDisksWithoutSeats, OfTwoFifthsInEveryEpochStopNothing) {
+  for (const std::size_t first : {0, 8, 0, 8}) lose_in_this_epoch(first, 8);
+  EXPECT_EQ(scene.open_epoch(), Epoch{6});
+  scene.run_epochs(2);
+  EXPECT_TRUE(scene.last_sealed().statement->complete);
+}
+
+// The block has their new tickets, so the old disks can no longer vote. They still speak for the epoch before.
+TEST_P(LostDisksWithoutSeats, OfHalfTheRelaysPauseTheLogOnlyUntilTheOldOnesReturn) {
+  scene.run_to_close(Seconds{-100});
+  std::map<Machine*, Disk> old;
+  for (Machine* node : std::span(others).first(5)) old[node] = node->disk;
+  for (const auto& [node, disk] : old) empty_disk(scene, node->host);
+  scene.run_to_close(Seconds{-2});
+  for (Machine* node : std::span(others).subspan(5, 5)) empty_disk(scene, node->host);
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{120});
+  ASSERT_EQ(scene.open_epoch(), Epoch{GetParam() == 4 ? 4U : 3U});
+  for (const auto& [node, disk] : old) scene.faults.lose_disk(*node, Loss::kRolledBack, disk);
+  scene.simulation.run_for(Seconds{60});
+  EXPECT_GT(scene.open_epoch(), Epoch{3});
+}
+
+TEST_P(LostDisksWithoutSeats, OfHalfTheRelaysInOneEpochStopNothing) {
+  lose_in_this_epoch(0, 10);
+  scene.simulation.run_for(kTimeToHeal);
+  if (GetParam() == 4) {
+    EXPECT_GT(scene.open_epoch(), Epoch{2});
+  } else {
+    KNOWN_BUG("lost-disks-without-seats-stop-the-log", scene.open_epoch() > Epoch{2});
+  }
+}
+
+// Why that cannot pass. The side with the seats and the new disks sees just what it does there.
+TEST(LostTickets, OfHalfTheRelaysMayStillRestartTheLogElsewhereWithTheColluders) {
+  Scene scene({.honest_nodes = 17,
+               .honest_relays = 17,
+               .colluding_nodes = 1,
+               .colluding_relays = 3,
+               .seats = 4,
+               .epoch_length = Seconds{240},
+               .term_epochs = 24});
+  scene.adversary.pledges_for_all = scene.adversary.endorses_all = true;
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  std::vector<Machine*> old;
+  Cut cut;
+  for (Machine* node : scene.simulation.honest_machines()) {
+    const bool is_taken_for_lost = node->view().seats.empty() && old.size() < 10;
+    if (is_taken_for_lost) old.push_back(node);
+    Machine& beside_the_seats = is_taken_for_lost ? scene.simulation.add_machine(node->installation) : *node;
+    cut.sides[beside_the_seats.host] = 1;
+  }
+  scene.faults.partition(cut, kUntilHealed);
+  for (const auto& [host, side] : cut.sides) {
+    if (!scene.node(host).is_up()) empty_disk(scene, host);
+  }
+  scene.run_to_close(Seconds{60});
+  const RestartRecord record = scene.restarter.propose().value();
+  scene.restarter.publish(record, old);
+  EXPECT_TRUE(
+      scene.simulation.run_until([&] { return old.front()->head().epoch > record.first_epoch(); }, kTimeToHeal));
 }
 
 TEST(LostTickets, CostASeatThatHasJustDrawnOnlyThatEpoch) {
@@ -122,21 +195,39 @@ TEST(LostTickets, ThatComeBackCannotBeLeftOutByAColludingLeader) {
   }
 }
 
+// Every relay has a seat. With f + 1 of them lost, the rest must be 60% under version 5.
+struct AnOldDisk : testing::TestWithParam<int> {
+  Shape shape_with(std::uint32_t colluders) const {
+    return on_version(GetParam(), {.honest_nodes = seats - colluders,
+                                   .honest_relays = seats - colluders,
+                                   .colluding_nodes = colluders,
+                                   .colluding_relays = colluders,
+                                   .seats = seats,
+                                   .epoch_length = Seconds{240},
+                                   .term_epochs = GetParam() == 4 ? 3U : 100U});
+  }
+
+  const std::uint32_t faulty = GetParam() == 4 ? 2 : 3;
+  const std::uint32_t seats = 3 * faulty + 1;
+};
+INSTANTIATE_TEST_SUITE_P(Version, AnOldDisk, kBothVersions, testing::PrintToStringParamName());
+
 // A limit. The others decide without that seat, and cannot know that its new disk is about to go.
-TEST(LostTickets, OfFewSeatsStayWithTheNewDiskIfTheOldOneComesBackTooLate) {
-  Scene scene(on_version_4(seven_nodes()));
+TEST_P(AnOldDisk, ThatComesBackTooLateLeavesItsSeatWithTheNewOne) {
+  Scene scene(shape_with(0));
+  const auto silent = std::views::iota(seats - faulty, seats);
   scene.run_epochs(1);
   scene.run_to_close(Seconds{-100});
   const Disk old = scene.node(0).disk;
   empty_disk(scene, 0);
-  for (const Host silent : {5, 6}) scene.node(silent).kill();
+  for (const Host host : silent) scene.node(host).kill();
   scene.run_to_close(Seconds{120});
   const Epoch stalled = scene.open_epoch();
   const Disk replaced = scene.node(0).disk;
   scene.node(0).kill();
-  for (const Host silent : {5, 6}) scene.node(silent).start();
+  for (const Host host : silent) scene.node(host).start();
   scene.run_epochs(1);
-  for (const Host silent : {5, 6}) scene.node(silent).kill();
+  for (const Host host : silent) scene.node(host).kill();
   scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, old);
   scene.run_to_close(Seconds{120});
   EXPECT_EQ(scene.open_epoch(), stalled + 1);
@@ -145,10 +236,10 @@ TEST(LostTickets, OfFewSeatsStayWithTheNewDiskIfTheOldOneComesBackTooLate) {
   EXPECT_NO_THROW(scene.run_epochs(2));
 }
 
-// Why that old disk may not vote. Nodes 3 and 4 see what they do there, and with it the colluders would make them a
-// quorum.
-TEST(LostTickets, OfAnOldDiskThatComesBackTooLateMayBeSealingElsewhere) {
-  Scene scene(on_version_4(five_and_two_colluders()));
+// Why that old disk may not vote. The last f honest nodes see what they do there, and with it the colluders would make
+// them a quorum.
+TEST_P(AnOldDisk, ThatComesBackTooLateMayHaveASuccessorSealingElsewhere) {
+  Scene scene(shape_with(faulty));
   scene.run_epochs(1);
   scene.run_to_close(Seconds{-100});
   const Disk old = scene.node(0).disk;
@@ -156,13 +247,15 @@ TEST(LostTickets, OfAnOldDiskThatComesBackTooLateMayBeSealingElsewhere) {
   scene.run_epochs(1);
   scene.simulation.run_for(Seconds{10});
   const Epoch open = scene.open_epoch();
-  scene.faults.partition({{{0, 1}, {1, 1}, {2, 1}}}, kUntilHealed);
+  Cut cut;
+  for (Host host = 0; host <= faulty; ++host) cut.sides[host] = 1;
+  scene.faults.partition(cut, kUntilHealed);
   Machine& returned = scene.simulation.add_machine(scene.node(0).installation);
   scene.faults.lose_disk(returned, Loss::kRolledBack, old);
   scene.run_to_close(kTimeToHeal);
   EXPECT_GT(scene.node(0).head().epoch, open);
   EXPECT_EQ(returned.head().epoch, open);
-  EXPECT_THAT(scene.node(3).view().waits_because, testing::HasSubstr("1 more lack their tickets"));
+  EXPECT_THAT(scene.node(faulty + 1).view().waits_because, testing::HasSubstr("1 more lack their tickets"));
 }
 
 // Before the seats have drawn, after that, and after they have listed. Epoch 2 ends a term.

@@ -355,6 +355,19 @@ TEST(Joins, ThatTheDirectoriesListLateAreAllTakenInThatEpoch) {
   EXPECT_EQ(scene.state().roster.size(), 170);
 }
 
+// Nobody reports in epoch 0, or in the epoch after a stall.
+TEST(SmallNetworks, KeepAllTheirSeatsThoughTheCloseBeforeTheDrawWasEmpty) {
+  Scene young({.term_epochs = 2});
+  young.run_epochs(2);
+  EXPECT_EQ(young.state().committee.size(), 4);
+
+  Scene scene({.term_epochs = 4});
+  scene.run_epochs(2);
+  scene.simulation.on_results = [](Machine&, ProbeResults& results) { results.relays.clear(); };
+  scene.run_epochs(2);
+  EXPECT_EQ(scene.state().committee.size(), 4);
+}
+
 }  // namespace
 }  // namespace membership_test
 }  // namespace driftway::sim

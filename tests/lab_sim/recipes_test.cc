@@ -22,13 +22,31 @@ void run_with_few_reports(Scene& scene, std::uint32_t epochs) {
   scene.simulation.on_results = {};
 }
 
+bool has_a_seat(const Scene& scene, const HostedRelay& relay) {
+  return std::ranges::count(scene.state().committee, relay.key.public_key(), &Entry::key) != 0;
+}
+
 bool is_removable(const Machine& machine, const PublicKey& key) { return machine.view().leaving.at(key).empty(); }
 
-TEST(TakeIn, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
-  Scene scene(on_version_4({.followers = 1, .seats = 5}));
+struct TakeInAJoiner : testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Version, TakeInAJoiner, kBothVersions, testing::PrintToStringParamName());
+
+// Three nodes, of which each has f seats once a joiner has one. Under version 5, two of them must be 60% without it.
+struct AddAnAbsentRelay : testing::TestWithParam<int> {
+  const std::uint32_t seats = GetParam() == 4 ? 4 : 10;
+  const Shape shape = on_version(GetParam(), {.honest_nodes = 3,
+                                              .honest_relays = GetParam() == 4 ? 3U : 10U,
+                                              .seats = seats,
+                                              .term_epochs = 8,
+                                              .recent_epochs = 2});
+};
+INSTANTIATE_TEST_SUITE_P(Version, AddAnAbsentRelay, kBothVersions, testing::PrintToStringParamName());
+
+TEST_P(TakeInAJoiner, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
+  Scene scene(with_room_for_a_joiner(GetParam(), {.followers = 1}));
   scene.run_epochs(1);
   scene.faults.kill(scene.node(4), kUntilHealed);
-  scene.list(scene.start_newcomer());
+  scene.start_joiner();
   ASSERT_TRUE(scene.simulation.run_until([&] { return !scene.node(5).view().seats.empty(); }, Seconds{1000}));
   scene.faults.take_in(scene.node(5), 0, scene.node(4), {});
   scene.run_to_close(Seconds{-1});
@@ -89,11 +107,11 @@ TEST(TakeIn, ItEndsAStallAtAnyMomentOfTheVotingOnceTheFolderFollows) {
 }
 
 // Its first node is started again with the store that it had, and replays or skips. No block has a list of the key yet.
-TEST(TakeIn, ARelayThatIsMovedBackAbstains) {
+TEST_P(TakeInAJoiner, ARelayThatIsMovedBackAbstains) {
   for (const std::uint32_t recent_epochs : {48, 2}) {
-    Scene scene(on_version_4({.followers = 1, .seats = 5, .term_epochs = 8, .recent_epochs = recent_epochs}));
+    Scene scene(with_room_for_a_joiner(GetParam(), {.followers = 1, .term_epochs = 8, .recent_epochs = recent_epochs}));
     scene.run_epochs(1);
-    scene.list(scene.start_newcomer());
+    scene.start_joiner();
     scene.run_epochs(2);
     scene.faults.take_in(scene.node(5), 0, scene.node(4), kUntilHealed);
     scene.run_epochs(5);
@@ -192,29 +210,31 @@ TEST(AddARelay, ItIsFreedThoughAnotherIsAddedInThatEpoch) {
   EXPECT_FALSE(node.holds_any_back());
 }
 
-TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
-  Scene scene(on_version_4({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2}));
+TEST_P(AddAnAbsentRelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
+  Scene scene(shape);
   scene.run_epochs(1);
   scene.node(2).kill();
-  scene.list(scene.start_newcomer());
+  scene.start_joiner();
   scene.simulation.run_for(Seconds{20});
   scene.node(3).kill();
   run_with_few_reports(scene, 7);
-  ASSERT_EQ(scene.state().committee.size(), 4);
+  ASSERT_EQ(scene.state().committee.size(), seats);
+  ASSERT_TRUE(has_a_seat(scene, relays_of(scene.node(3)).front()));
   scene.run_to_close(Seconds{30});
   scene.node(3).start();
   scene.run_epochs(2);
 }
 
-TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolmentAndHasANewAddress) {
-  Scene scene(on_version_4({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2}));
+TEST_P(AddAnAbsentRelay, ItVotesThoughItSkippedTheBlockOfItsEnrolmentAndHasANewAddress) {
+  Scene scene(shape);
   scene.run_epochs(1);
   scene.node(2).kill();
-  scene.list(scene.start_newcomer());
+  scene.start_joiner();
   scene.simulation.run_for(Seconds{20});
   scene.node(3).kill();
   run_with_few_reports(scene, 7);
-  ASSERT_EQ(scene.state().committee.size(), 4);
+  ASSERT_EQ(scene.state().committee.size(), seats);
+  ASSERT_TRUE(has_a_seat(scene, relays_of(scene.node(3)).front()));
   renumber(scene, scene.node(3), scene.simulation.population.new_addresses(kIpv4));
   scene.node(3).start();
   scene.run_epochs(2);
@@ -258,15 +278,16 @@ TEST(ChangeAnAddress, AMemberThatSkipsTheBlockOfItsMoveAndMovesAgainLosesNoVote)
   EXPECT_EQ(scene.enrolled(id)->entry.description.addresses, mover.installation.addresses);
 }
 
-// One of four seats may be lost, so the log needs the joiner's.
-TEST(AddARelay, ItMakesUpForALostDiskThoughItSkippedTheBlockOfItsEnrolment) {
-  Scene scene(on_version_4({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2}));
+// A third of the seats are lost, so the log needs the joiner's.
+TEST_P(AddAnAbsentRelay, ItMakesUpForALostDiskThoughItSkippedTheBlockOfItsEnrolment) {
+  Scene scene(shape);
   scene.run_epochs(1);
-  scene.list(scene.start_newcomer());
+  scene.start_joiner();
   scene.simulation.run_for(Seconds{20});
   scene.node(3).kill();
   run_with_few_reports(scene, 7);
-  ASSERT_EQ(scene.state().committee.size(), 4);
+  ASSERT_EQ(scene.state().committee.size(), seats);
+  ASSERT_TRUE(has_a_seat(scene, relays_of(scene.node(3)).front()));
   scene.node(3).start();
   scene.simulation.run_for(Seconds{20});
   scene.faults.lose_disk(scene.node(1), Loss::kEmptied, {});
@@ -274,19 +295,24 @@ TEST(AddARelay, ItMakesUpForALostDiskThoughItSkippedTheBlockOfItsEnrolment) {
 }
 
 // Its seats are over f, so it would copy votes, but for the dead seat. Its slow jobs let the first view time out.
-TEST(AddARelay, SeveralVoteThoughTheySkippedTheBlockOfTheirEnrolment) {
-  Scene scene(on_version_4({.followers = 1, .seats = 7, .term_epochs = 8, .recent_epochs = 2}));
+TEST_P(AddAnAbsentRelay, SeveralVoteThoughTheySkippedTheBlockOfTheirEnrolment) {
+  const std::uint32_t all = GetParam() == 4 ? 7 : 20;
+  Scene scene(on_version(GetParam(), {.honest_relays = GetParam() == 4 ? 4 : all,
+                                      .followers = 1,
+                                      .seats = all,
+                                      .term_epochs = 8,
+                                      .recent_epochs = 2}));
   Machine& node = scene.node(4);
   scene.run_epochs(1);
   scene.node(3).kill();
   for (int added = 0; added < 3; ++added) {
-    scene.list(relays_of(node).emplace_back(scene.simulation.population.new_relay(node.installation.addresses)));
+    scene.list(relays_of(node).emplace_back(scene.new_joiner(node.installation.addresses)));
   }
   node.restart();
   scene.simulation.run_for(Seconds{20});
   node.kill();
   run_with_few_reports(scene, 7);
-  ASSERT_EQ(scene.state().committee.size(), 7);
+  ASSERT_EQ(scene.state().committee.size(), all);
   scene.run_to_close(Seconds{30});
   node.extra_job_time = Seconds{30};
   node.start();

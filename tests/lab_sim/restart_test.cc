@@ -81,6 +81,62 @@ TEST(Pledges, OfTooFewHoldUpACommitteeThatIsWholeUntilOneMoreReturns) {
   EXPECT_TRUE(scene.last_sealed().statement->complete);
 }
 
+TEST(Pledges, AreNotTakenInAPostedReport) {
+  Scene scene(ten_nodes());
+  scene.run_epochs(2);
+  std::vector<Bytes> reports;
+  scene.withhold_reports(0, reports);
+  scene.run_to_close(Seconds{-5});
+  auto report = body_of<Report>(reports.at(0));
+  report.pledges = true;
+  const Scope scope = scene.simulation.reference.open().context->scope(Purpose::kReport);
+  const Bytes pledging = encode(Signed<Report>::by(scene.node(0).installation.settings.relays[0].key, scope, report));
+  const Admission refusal = scene.node(0).submit(pledging).value();
+  EXPECT_EQ(refusal.kind, Admission::Kind::kInvalid);
+  EXPECT_THAT(refusal.cause, HasSubstr("carries a pledge"));
+  EXPECT_EQ(scene.node(0).submit(reports.at(0)).value().kind, Admission::Kind::kPending);
+}
+
+// Eight of twenty have died with the seats, and the log has been restarted.
+struct TwoFifthsGone : testing::Test {
+  TwoFifthsGone() {
+    scene.run_epochs(2);
+    scene.simulation.run_for(Seconds{10});
+    dead = nodes_where(scene, true);
+    for (Machine* node : dead) scene.faults.kill(*node, kUntilHealed);
+    scene.run_to_close(Seconds{30});
+    record = scene.restarter.restart();
+    scene.simulation.run_for(Seconds{10});
+  }
+
+  Scene scene{{.honest_nodes = 20, .honest_relays = 20, .seats = 8, .epoch_length = Seconds{240}, .term_epochs = 24}};
+  std::vector<Machine*> dead;
+  RestartRecord record;
+};
+
+TEST_F(TwoFifthsGone, TheLogBearsTheLossOfAnotherTenthFromTheFirstVerdictOn) {
+  const std::vector<Machine*> survivors = scene.restarter.nodes_on(0);
+  for (Machine* node : std::span(survivors).first(2)) scene.faults.kill(*node, kUntilHealed);
+  scene.run_epochs(4);
+  EXPECT_EQ(scene.last_sealed().block->header.reports, 10);
+  scene.faults.kill(*survivors[2], kUntilHealed);
+  scene.simulation.run_for(3 * scene.simulation.shape.epoch_length);
+  EXPECT_THAT(survivors.back()->view().waits_because, HasSubstr("55% of the regulars have pledged"));
+}
+
+TEST_F(TwoFifthsGone, TheExcusedEndorseNothingUntilTheyHaveReportedAgain) {
+  for (Machine* node : dead) node->start();
+  const auto refusals = [&] {
+    scene.simulation.run_for(Seconds{60});
+    const RestartRecord next = scene.restarter.propose().value();
+    return std::ranges::count_if(
+        dead, [&](Machine* node) { return node->endorse(next).value().kind != Admission::Kind::kPending; });
+  };
+  EXPECT_EQ(refusals(), 2);
+  scene.run_epochs(1);
+  EXPECT_EQ(refusals(), 0);
+}
+
 // The old keys are half of the former regulars.
 TEST(Pledges, GoOnThoughHalfOfTheRelaysLeaveOrChangeKeysInOneBlock) {
   for (const bool have_successors : {false, true}) {

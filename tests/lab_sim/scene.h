@@ -30,6 +30,17 @@ inline Shape on_version_4(Shape shape) {
   return shape;
 }
 
+// For tests that play both versions.
+inline const auto kBothVersions = testing::Values(4, 5);
+inline Shape on_version(int version, const Shape& shape) { return version == 4 ? on_version_4(shape) : shape; }
+
+// Four founders, and a fifth seat that Scene::start_joiner can fill.
+inline Shape with_room_for_a_joiner(int version, Shape shape) {
+  shape.seats = 5;
+  shape.honest_relays = version == 4 ? 4 : 5;
+  return on_version(version, shape);
+}
+
 // A simulation for one test. Besides what the test asserts, every promise is checked throughout, and a failure prints
 // the end of the trace.
 struct Scene {
@@ -95,6 +106,21 @@ struct Scene {
     return relay;
   }
 
+  // A key that can have a seat from the next term on, for a node at those addresses. Version 5 gives a new id no place
+  // for days, so there it takes over the id of a founder on node 0, which must have some to spare.
+  HostedRelay new_joiner(const Addresses& addresses) {
+    if (!state().takes_attendance()) return simulation.population.new_relay(addresses);
+    Description description = node(0).installation.settings.relays.at(++ids_taken_over).description;
+    description.addresses = addresses;
+    return {simulation.population.new_key(description.id), description};
+  }
+
+  void start_joiner() {
+    Machine& machine = simulation.add_machine(simulation.population.empty_node());
+    list(machine.installation.settings.relays.emplace_back(new_joiner(machine.installation.addresses)));
+    machine.start();
+  }
+
   // The node files none from now on. They go to `reports`, for the test to submit.
   void withhold_reports(Host host, std::vector<Bytes>& reports) {
     simulation.on_results = [this, host, &reports](Machine& node, ProbeResults& results) {
@@ -113,6 +139,7 @@ struct Scene {
   Senders senders{simulation};
   Faults faults{simulation};
   Restarter restarter{simulation};
+  std::size_t ids_taken_over = 0;
 };
 
 inline constexpr Time kUntilHealed = std::chrono::days{1};

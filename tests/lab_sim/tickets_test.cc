@@ -134,10 +134,13 @@ TEST(Tickets, GiveASeatWhoseRelayHasLeftItsVoteBack) {
   EXPECT_TRUE(node.view().voting);
 }
 
-TEST(Tickets, LetAJoinerVoteThoughItMissesTheEpochThatDrawsIt) {
-  Scene scene(on_version_4({.seats = 5}));
+struct TicketsOfAJoiner : testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Version, TicketsOfAJoiner, kBothVersions, testing::PrintToStringParamName());
+
+TEST_P(TicketsOfAJoiner, LetItVoteThoughItMissesTheEpochThatDrawsIt) {
+  Scene scene(with_room_for_a_joiner(GetParam(), {}));
   scene.run_epochs(1);
-  scene.list(scene.start_newcomer());
+  scene.start_joiner();
   scene.run_epochs(1);
   Machine& joiner = scene.node(4);
   joiner.kill();
@@ -340,12 +343,11 @@ TEST(Tickets, StayWithARunningNodeBesideTwoOtherMachines) {
 }
 
 TEST(Tickets, StayWithANodeWithoutSeatsBesideItsFreshImage) {
-  Scene scene({.honest_nodes = 21, .honest_relays = 21, .term_epochs = 20});
+  Scene scene({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 20});
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{10});
   std::vector<Machine*> originals = scene.simulation.honest_machines();
   std::erase_if(originals, [](const Machine* each) { return each->view().voting; });
-  originals.resize(8);  // A key whose ticket keeps moving does not pledge, and 60% must.
   for (Machine* original : originals) clone_of(scene, *original, original->disk);
   // Any second machine can have the ticket of a key without a seat for one epoch, which keeps both alarms raised.
   std::map<Host, bool> lacked_it;

@@ -157,7 +157,7 @@ struct Record {
     const auto percent = [](std::size_t some, std::size_t all) {
       return 100 * static_cast<double>(some) / static_cast<double>(all);
     };
-    const std::vector<const Relay*> pool = pool_among(counted.regulars, months.roster, months.epoch(), months.beacon);
+    const std::vector<const Relay*> pool = pool_among(counted.regulars, months.roster, months.beacon);
     std::size_t colluders = 0;
     std::size_t voting = 0;
     for (const Relay* relay : pool) {

@@ -45,6 +45,7 @@ struct LocalState {
   std::optional<std::uint32_t> last_pledged_percent;
   std::shared_ptr<const client::SealedTable> table;  // The last that TableFlood took.
   std::pair<Epoch, Explain> explain_again;           // Of the last complete epoch that this run judged.
+  std::size_t replaced_disks = 0;  // The keys whose tickets the last block gave to new stores, if this run sealed it.
 
   bool serves_table_of(Epoch epoch) const { return table && table->epoch() == epoch; }
   Epoch floor() const { return last_endorsed ? last_endorsed->first_epoch() : Epoch{}; }

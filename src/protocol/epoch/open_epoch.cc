@@ -93,15 +93,14 @@ void OpenEpoch::describe(NodeView& view) const {
   view.leaving = changes_.describe_leaving();
   view.enrolled_relays = roles_.relays.size();
   view.reports_held = pool_.held({Kind::kReport}).count();
-  const Electorate& electorate = context_->electorate;
-  view.restart = {.pledged_percent = electorate.percent_of(promises_.pledged()),
+  view.restart = {.pledged_percent = promises_.pledged_percent(),
                   .last_pledged_percent = local_.last_pledged_percent,
                   .lacks_pledges = lacks_pledges(),
                   .floor = local_.floor()};
   if (!local_.gaps.all.empty()) view.restart.last = local_.gaps.all.back().record;
   if (!has_endorsed()) return;
   view.restart.endorsed = *promises_.endorsed();
-  view.restart.endorsed_percent = electorate.percent_of(endorsements_.endorsers());
+  view.restart.endorsed_percent = context_->electorate.percent_of(endorsements_.endorsers());
 }
 
 std::string OpenEpoch::reason_to_wait() const {
@@ -113,7 +112,7 @@ std::string OpenEpoch::reason_to_wait() const {
     return fmt::format(
         "{}% of the regulars have pledged to this committee, and it takes {}%. The others are down or cut off, lack "
         "their tickets, or have endorsed a restart. The network may have gone on without this node",
-        context_->electorate.percent_of(promises_.pledged()), kQuorumPercent);
+        promises_.pledged_percent(), kQuorumPercent);
   }
   const std::size_t listed = pool_.held({Kind::kList}).count();
   if (!pause.empty() || !local_.caught_up_at || !roles_.is_member() || listed >= context_->thresholds.quorum())
@@ -219,6 +218,10 @@ void OpenEpoch::note_unknown_part(Section section, std::uint32_t slot) {
 
 void OpenEpoch::submit(const Part& report) {
   check_part(*context_, Section::kReports, report);
+  const Part* held = pool_.find({Kind::kReport}, report.slot);
+  require(!context_->takes_attendance() || !Report::head_of(report.bytes).pledges ||
+              (held != nullptr && held->bytes == report.bytes),
+          "the report carries a pledge, which only its relay's node may give: clear the top bit of `newest_rules`");
   // Its members may not have listed yet, if they were down or the epoch opened late. This node's clock alone will not
   // do.
   if (stage_ >= Stage::kDecided || (cutoff_.has_closed() && cutoff_.is_confirmed())) return;
@@ -382,7 +385,7 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
 void OpenEpoch::note_pledges(const std::vector<Part>& saved_reports) {
   if (!context_->takes_attendance() || saved_reports.empty()) return;
   for (const Part& report : saved_reports) promises_.on_item({Kind::kReport}, report);
-  local_.last_pledged_percent = context_->electorate.percent_of(promises_.pledged());
+  local_.last_pledged_percent = promises_.signed_percent();
 }
 
 void OpenEpoch::commit_seal() {

@@ -3,12 +3,17 @@
 #include "log/restarting.h"
 #include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/topics.h"
+#include "roster/absence.h"
 
 namespace driftway {
 namespace {
 
 // So that one record can neither use up the numbers, nor silence its endorsers for long if it fails.
 constexpr std::uint32_t kMostTermsSkipped = 32;
+
+// For each disk that was lost in the last epoch. Of the 40% that may go next, four then pledge in its place.
+constexpr std::size_t kEarlyPledgesForALostDisk = 10;
+constexpr std::uint32_t kEpochsWithoutExcuses = 3;  // From a record's first, which is empty.
 
 }  // namespace
 
@@ -21,6 +26,7 @@ Promises::Promises(const Context& context, const Roles& roles, LocalState& local
       pool_(pool),
       publisher_(publisher),
       cutoff_(cutoff),
+      follows_a_record_(context.epoch() != Epoch{0} && local.gaps.that_skips(context.epoch() - 1) != nullptr),
       passes_gate_(!context.takes_attendance() || context.epoch() == Epoch{0}) {  // No record can precede epoch 0.
   const std::vector<PublicKey>& keys = context.electorate.keys;
   for (const auto& [relay, key] : roles.relays) {
@@ -38,22 +44,76 @@ bool Promises::is_head() const {
   return local_.head.epoch == context_.epoch() && local_.gaps.newest_start() <= context_.epoch();
 }
 
-Bitmap Promises::speakers() const {
-  Bitmap speaking;
-  if (own_.empty() || context_.epoch() == Epoch{0} || !is_head()) return speaking;
-  const Electorate& electorate = context_.electorate;
-  const std::set<PublicKey> now = keys_held_in(local_, context_.epoch());
-  const std::set<PublicKey> before = keys_held_in(local_, local_.gaps.before(context_.epoch()));
+Bitmap Promises::voices_in(Epoch state) const {
+  const std::set<PublicKey> held = keys_held_in(local_, state);
+  Bitmap voices;
   for (const auto& [place, secret] : own_) {
-    const PublicKey& key = secret->public_key();
-    if (electorate.current.has(place) && !now.contains(key)) continue;
-    if (electorate.former.has(place) && !before.contains(key)) continue;
-    speaking.add(place);
+    if (held.contains(secret->public_key())) voices.add(place);
   }
-  return speaking;
+  return voices;
 }
 
-Bitmap Promises::pledgers() const { return context_.epoch() < local_.floor() ? Bitmap{} : speakers(); }
+Bitmap Promises::voices_in_both_states() const {
+  const Electorate& electorate = context_.electorate;
+  const Bitmap now = voices_in(context_.epoch());
+  const Bitmap before = voices_in(local_.gaps.before(context_.epoch()));
+  Bitmap voices = now & electorate.current;
+  voices |= before & electorate.former;
+  return voices - (electorate.current - now) - (electorate.former - before);
+}
+
+Bitmap Promises::speakers() const {
+  if (own_.empty() || context_.epoch() == Epoch{0} || !is_head()) return {};
+  return voices_in_both_states() - excused_regulars(context_.electorate.current, context_.state.roster);
+}
+
+Bitmap Promises::pledgers() const {
+  const Epoch epoch = context_.epoch();
+  if (own_.empty() || epoch == Epoch{0} || !is_head() || epoch < local_.floor()) return {};
+  return follows_a_record_ ? voices_in_both_states() : context_.electorate.former & voices_in(epoch - 1);
+}
+
+std::uint32_t Promises::percent_of(const Bitmap& places) const {
+  const Electorate& electorate = context_.electorate;
+  if (follows_a_record_) return electorate.percent_of(places);
+  return electorate.former.empty() ? 0 : 100 * (places & electorate.former).count() / electorate.former.count();
+}
+
+std::uint32_t Promises::pledged_percent() const {
+  Bitmap counted = pledged_;
+  return percent_of(counted |= excused_);
+}
+
+// A node that has skipped here lacks that state, and excuses nobody. No record could be endorsed under version 4.
+Bitmap Promises::excused_by_the_last_state() const {
+  if (follows_a_record_) return {};
+  const auto last = local_.archive.load<State>(Table::kState, context_.epoch() - 1);
+  if (!last || !last->takes_attendance()) return {};
+  std::set<PublicKey> keys;
+  for (const std::uint32_t relay : excused_regulars(participation_of(*last).regulars, last->roster).members()) {
+    keys.insert(last->roster[relay].entry.key);
+  }
+  Bitmap excused;
+  for (const std::uint32_t place : context_.electorate.former.members()) {
+    if (keys.contains(context_.electorate.keys[place])) excused.add(place);
+  }
+  return excused;
+}
+
+// A pledge that waits for its report is lost if the disk goes first. That adds up with the voices that the last epoch
+// lost, so some are sent as the epoch opens. All are after a restart, until its dead can be excused.
+Bitmap Promises::early_pledgers() {
+  const bool is_restarted =
+      !local_.gaps.all.empty() && context_.epoch() < local_.gaps.newest_start() + kEpochsWithoutExcuses;
+  const std::size_t places = context_.electorate.former.count();
+  const std::size_t wanted = is_restarted ? places : kEarlyPledgesForALostDisk * local_.replaced_disks;
+  Bitmap early;
+  if (wanted == 0) return early;
+  for (const std::uint32_t place : pledgers().members()) {
+    if (outbox_.random.below(places) < wanted) early.add(place);
+  }
+  return early;
+}
 
 void Promises::on_item(Topic topic, const Part& item) {
   if (topic != kPledges && (topic != kReports || !Report::head_of(item.bytes).pledges)) return;
@@ -65,7 +125,8 @@ void Promises::on_item(Topic topic, const Part& item) {
 // their pledges to this node alone, and others may hold a second store's report in place of this one's.
 void Promises::advance(bool is_closed) {
   if (!context_.takes_attendance()) return;
-  if (!passes_gate_ && std::exchange(has_new_pledges_, false)) passes_gate_ = context_.electorate.is_quorum(pledged_);
+  const auto count_pledges = [this] { passes_gate_ = pledged_percent() >= kQuorumPercent; };
+  if (!passes_gate_ && std::exchange(has_new_pledges_, false)) count_pledges();
   const Timeouts& timeouts = outbox_.timeouts;
   if (is_closed && !closed_at_) closed_at_ = outbox_.now.steady;
   const auto is_needed = [&] {
@@ -74,19 +135,27 @@ void Promises::advance(bool is_closed) {
                               outbox_.due(cutoff_.expected_close() - timeouts.report_slack / 2);
   };
   const auto is_behind = [this] { return peers_.newest_heard() > context_.epoch(); };
+  if (!has_pledged_early_ && !is_behind()) {
+    has_pledged_early_ = true;
+    send_bare_pledges(early_pledgers() - pledged_);
+  }
   if (!has_pledged_the_rest_ && is_needed() && !is_behind()) {
     has_pledged_the_rest_ = true;
-    send_bare_pledges(pledged_);
+    send_bare_pledges(pledgers() - pledged_);
+    if (!passes_gate_) {
+      excused_ = excused_by_the_last_state();
+      count_pledges();
+    }
   }
   if (!has_pledged_again_ && has_waited(timeouts.long_overdue) && !is_behind()) {
     has_pledged_again_ = true;
-    send_bare_pledges(pool_.held(kPledges));
+    send_bare_pledges(pledgers() - pool_.held(kPledges));
   }
 }
 
-void Promises::send_bare_pledges(const Bitmap& except) {
+void Promises::send_bare_pledges(const Bitmap& places) {
   std::vector<Part> pledges;
-  for (const std::uint32_t place : (pledgers() - except).members()) {
+  for (const std::uint32_t place : places.members()) {
     pledges.push_back(publisher_.sign(key_of(place), Purpose::kPledge, place, BarePledge{}));
   }
   if (!pledges.empty()) outbox_.count("bare_pledges", pledges.size());
@@ -106,7 +175,8 @@ void Promises::check_endorsable(const RestartRecord& record, const RestartRecord
   require(
       record.first_epoch() <= std::max(floor, context_.epoch()) + kMostTermsSkipped * context_.genesis().term_epochs,
       "the record skips too many terms");
-  require(!speakers().empty(), "no relay of this node is a regular whose tickets its store holds");
+  require(!speakers().empty(),
+          "no relay of this node is a regular that has lately reported, and whose tickets its store holds");
 }
 
 Admission Promises::endorse(const RestartRecord& record) try {

@@ -1,31 +1,32 @@
 // Why a restart (log/restart.h) never gives an epoch two blocks.
 //
 // Nobody can tell a dead committee from one that is cut off and still sealing. So the old one must be stopped without
-// being reached. A store's *head* is the seal or the record that opened its epoch. Heads only rise. The rules:
+// being reached. A store's *head* is the seal or the record that opened its epoch. Heads only rise. A state's *voices*
+// are the stores that hold the tickets (held_tickets.h) which it names for its regulars. The rules:
 //
-//   gate     A member signs no list until a roster quorum has *pledged* for the epoch. Every block has an honest list.
+//   gate     A member signs no list until 60% of the last state's voices have *pledged* for the epoch. In a record's
+//            first epoch it takes a quorum as that record did. Every block has an honest list.
 //   pledge   A store pledges only for its open epoch, and for none below its *floor*.
 //   endorse  It endorses only a record that continues its head, and that begins above its floor. That first epoch
-//            becomes its floor.
-//   speak    It does either for a key only if it holds the key's ticket (held_tickets.h): the open state's for a
-//   current
-//            regular, and the one from before the last block for a former regular.
+//            becomes its floor. A record needs 60% of this state's voices, and 60% of the last one's. A key has one
+//            signature for both, so the store must be its voice in each state in which it is a regular.
+//   excuse   The regulars that a state excuses (roster/absence.h) endorse nothing there. So once a block has followed
+//            that state, the gate counts them as pledged.
 //
 // The head and the floor are on the disk before a pledge or an endorsement leaves.
 //
 // Take a valid record that continues the head of epoch 701, and begins at 720. The pledges for 701 may be out, so the
-// old committee may seal it. But 702 needs pledges from 60% of the regulars of 701, who are its former ones, and 60% of
-// them have endorsed. Colluders are under 20%, so an honest key did both. One store did, since one store drew the
-// ticket that the state of 701 names. Had it pledged first, its head was past 701, and it would not have endorsed. Had
-// it endorsed first, its floor was 720. So 702 is never decided, and the old committee never reaches the new one's
-// epochs.
+// old committee may seal it. But 702 needs pledges from 60% of the voices of 701, and 60% of them have endorsed.
+// Colluders are under 20%, so an honest voice did both. That is one store, since one store drew the ticket. Had it
+// pledged first, its head was past 701, and it would not have endorsed. Had it endorsed first, its floor was 720. So
+// 702 is never decided, and the old committee never reaches the new one's epochs.
 //
 // Likewise, two valid records from there share such a store, so their first epochs differ. That store pledges for the
 // lower one only before it endorses the higher, which must then continue the lower. So a replaced committee seals at
 // most one more epoch, whose number nobody else uses. spec/restart.pml checks this.
 //
-// A new or restored disk has forgotten its floor, but it also lacks the ticket, and so does not speak. An image of a
-// whole disk has both, and counts as a colluder.
+// A new or restored disk has forgotten its floor, but it also lacks the ticket, and so is no voice. An image of a whole
+// disk has both, and counts as a colluder.
 #pragma once
 
 #include "protocol/common/local_state.h"
@@ -42,7 +43,7 @@ class Promises {
   Promises(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox, const Peers& peers,
            const Pool& pool, Publisher& publisher, const Cutoff& cutoff);
 
-  Bitmap speakers() const;
+  Bitmap speakers() const;  // Those for which this store may endorse.
   Bitmap pledgers() const;  // Their reports carry the pledge.
   const SecretKey& key_of(std::uint32_t speaker) const { return *own_.at(speaker); }
 
@@ -52,15 +53,21 @@ class Promises {
     return closed_at_ && outbox_.due(*closed_at_ + since_the_close);
   }
   bool passes_gate() const { return passes_gate_; }
-  const Bitmap& pledged() const { return pledged_; }
+  std::uint32_t pledged_percent() const;  // As the gate counts, with the excused.
+  std::uint32_t signed_percent() const { return percent_of(pledged_); }
 
   Admission endorse(const RestartRecord& record);
   const RestartRecord* endorsed() const;  // Null unless it continues the open epoch's head.
 
  private:
   bool is_head() const;
+  std::uint32_t percent_of(const Bitmap& places) const;
+  Bitmap voices_in(Epoch state) const;
+  Bitmap voices_in_both_states() const;
+  Bitmap excused_by_the_last_state() const;
+  Bitmap early_pledgers();
   void check_endorsable(const RestartRecord& record, const RestartRecord& head) const;
-  void send_bare_pledges(const Bitmap& except);
+  void send_bare_pledges(const Bitmap& places);
 
   const Context& context_;
   LocalState& local_;
@@ -70,10 +77,13 @@ class Promises {
   Publisher& publisher_;
   const Cutoff& cutoff_;
   std::map<std::uint32_t, const SecretKey*> own_;
+  const bool follows_a_record_;
   Bitmap pledged_;
+  Bitmap excused_;  // Looked up only if the reports have not been enough.
   bool has_new_pledges_ = false;
   bool passes_gate_;
   std::optional<SteadyTime> closed_at_;
+  bool has_pledged_early_ = false;
   bool has_pledged_the_rest_ = false;
   bool has_pledged_again_ = false;
 };

@@ -201,6 +201,8 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
   const auto is_old = [&](const Move& move) { return move.made_in + kEpochsAMoveIsKept < next.epoch; };
   std::erase_if(moves.taken, [&](const Move& move) { return is_old(move) || !local_.may_vote_for(move.key); });
   std::erase_if(moves.lost, [&](const Move& move) { return is_old(move) || local_.may_vote_for(move.key); });
+  local_.replaced_disks =
+      std::ranges::count_if(block.body[Section::kNonces], [this](const Part& each) { return is_a_new_stores(each); });
   local_.contested.clear();
   for (const auto& [relay, secret] : roles_.relays) {
     const PublicKey& key = secret->public_key();
