@@ -32,9 +32,10 @@ std::shared_ptr<const EpochAccounts> judged_again(const EpochAtHand& at_hand) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "this program cannot explain version {} of the rules",
                     state.rules.value);
   }
+  auto context = std::make_unique<Context>(at_hand.network, std::move(state));
   Body body = at_hand.read<Block>(Table::kBlock, "block").body;
   return std::make_shared<const EpochAccounts>(
-      at_hand.network, std::move(state), std::move(body), at_hand.read<Verdict>(Table::kVerdict, "verdict"),
+      std::move(context), std::move(body), at_hand.read<Verdict>(Table::kVerdict, "verdict"),
       state_of(at_hand.epoch + 1, at_hand.archive, view->context.lock()), again);
 }
 

@@ -14,7 +14,7 @@ Json explanation_json(const LatencyModel& model, const Statement& statement, con
   Words words = words_for_incomplete(epoch);
   Json sharers = Json::array();
   if (accounts != nullptr) {
-    const std::vector<RelayIndex> relays = relays_called(accounts->roster(), name);
+    const std::vector<RelayIndex> relays = accounts->called(name);
     if (relays.empty()) {
       words = words_for_stranger(epoch, !relays_called(accounts->admitted(), name).empty());
     } else if (relays.size() == 1) {

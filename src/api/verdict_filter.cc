@@ -5,7 +5,6 @@
 #include "base/quoted_text.h"
 #include "client/groups.h"
 #include "explain/epoch_accounts.h"
-#include "explain/relay_lookup.h"
 #include "http/client/url_text.h"
 
 namespace driftway {
@@ -45,7 +44,7 @@ std::set<Country> countries_asked(const Call& call) {
 std::vector<RelayIndex> relays_asked(const Call& call, const EpochAccounts& accounts) {
   if (!call.parameters.contains("relay")) return {};
   const std::string name = url_unescaped(call.text("relay"));
-  std::vector<RelayIndex> relays = relays_called(accounts.roster(), name);
+  std::vector<RelayIndex> relays = accounts.called(name);
   if (relays.empty()) {
     throw HttpError(HttpStatus::kNotFound, "relay", "no relay of epoch {} has the id or address {}",
                     accounts.epoch().value, quoted_text(name));

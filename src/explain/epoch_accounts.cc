@@ -1,22 +1,32 @@
 #include "explain/epoch_accounts.h"
 
+#include <ranges>
+
 namespace driftway {
 
-// What it only passes through is read before the rule runs, and so does not add to that peak of memory.
-EpochAccounts::EpochAccounts(const std::shared_ptr<const Network>& network, State state, Body body, Verdict verdict,
+EpochAccounts::EpochAccounts(std::unique_ptr<Context> context, Body body, Verdict verdict,
                              std::shared_ptr<const State> next, const Explain& explain_again)
-    : context_(network, std::move(state)), verdict_(std::move(verdict)), reported_(slots_of(body[Section::kReports])) {
-  require(verdict_.relays.size() == roster().size(), "the stored verdict is not that of the stored roster");
-  measurements_ = measurements_of(context_, std::exchange(body, {}));
-  if (const std::shared_ptr<const State> taken = std::move(next)) {
-    for (const Relay& relay : taken->roster) {
-      if (!find_relay(roster(), relay.id())) admitted_.push_back(relay);
-    }
+    : network_(context->network),
+      rules_(context->state.rules),
+      verdict_(std::move(verdict)),
+      reported_(slots_of(body[Section::kReports])),
+      measurements_(measurements_of(*context, std::exchange(body, {}))),
+      offers_(verdict_, context->state) {
+  const Roster& roster = context->state.roster;
+  require(verdict_.relays.size() == roster.size(), "the stored verdict is not that of the stored roster");
+  for (std::uint32_t place = 0; place < roster.size(); ++place) {
+    contacts_.push_back(Contact::of(roster[place]));
+    if (roster[place].standing.witness && !context->suspended.has(place)) witnesses_.add(place);
   }
-  const std::vector<Auditee> subjects = context_.subjects();
-  for (Relay& relay : context_.state.roster) relay.standing.memory = Bytes();
-  const Explain& explain = explain_again ? explain_again : context_.rules->explain;
-  explainer_ = explain(network->genesis.audit, subjects, context_.draw, measurements_, epoch());
+  if (const std::shared_ptr<const State> taken = std::move(next)) {
+    std::ranges::set_difference(taken->roster, roster, std::back_inserter(admitted_), {}, &Relay::id, &Relay::id);
+  }
+  const Explain& explain = explain_again ? explain_again : context->rules->explain;
+  const std::vector<Auditee> subjects = context->subjects();
+  draw_ = std::move(context->draw);
+  context.reset();
+  explainer_ = explain(network_->genesis.audit, subjects, draw_, measurements_, epoch());
+  if (rules_ > RuleVersion{4}) draw_ = {draw_.schedule};  // The rule has the rest in a form of its own.
 }
 
 Location EpochAccounts::location_of(RelayIndex relay) const {
@@ -27,19 +37,18 @@ Location EpochAccounts::location_of(RelayIndex relay) const {
 
 Account EpochAccounts::account_of(RelayIndex relay) const {
   const Audited& audited = verdict_.relays[relay.value];
-  const Addresses& listed = context_.state.roster[relay.value].entry.description.addresses;
-  const auto could_witness = [&](const Relay& other) {
-    const std::size_t place = &other - roster().data();
-    return place != relay.value && other.standing.witness && !context_.suspended.has(place) &&
-           (other.entry.description.addresses.families() & listed.families()) != 0;
-  };
-  Account account = account_in({context_.state.rules, context_.genesis().audit.model, verdict_.relays,
-                                context_.draw.schedule, measurements_, reported_},
-                               relay, explainer_(relay));
+  const Addresses& listed = contacts_[relay.value].addresses;
+  Account account =
+      account_in({rules_, network_->genesis.audit.model, verdict_.relays, draw_.schedule, measurements_, reported_},
+                 relay, explainer_(relay));
   account.finding = verdict_.findings[relay.value];
   account.offer = offers_.of(relay.value);
   account.withheld = listed.only(listed.families() ^ audited.addresses.families());
-  account.shares_family = std::ranges::any_of(roster(), could_witness);
+  account.shares_family =
+      std::ranges::any_of(std::views::iota(0U, static_cast<std::uint32_t>(contacts_.size())), [&](std::uint32_t other) {
+        return other != relay.value && witnesses_.has(other) &&
+               (contacts_[other].addresses.families() & listed.families()) != 0;
+      });
   return account;
 }
 

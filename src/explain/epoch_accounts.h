@@ -5,34 +5,42 @@
 #pragma once
 
 #include "explain/account.h"
+#include "explain/offers.h"
+#include "explain/relay_lookup.h"
 #include "log/archive.h"
 
 namespace driftway {
 
 class EpochAccounts {
  public:
-  // The epoch must be complete, and its rules must have `explain`. `next` is the next epoch's state, or null, and is
-  // not kept. `explain_again` is empty, or that of this epoch's Assessment.
-  EpochAccounts(const std::shared_ptr<const Network>& network, State state, Body body, Verdict verdict,
-                std::shared_ptr<const State> next, const Explain& explain_again = {});
+  // The epoch must be complete, and its rules must have `explain`. `next` is the next epoch's state, or null. None of
+  // the large arguments outlives its use. `explain_again` is empty, or that of this epoch's Assessment.
+  EpochAccounts(std::unique_ptr<Context> context, Body body, Verdict verdict, std::shared_ptr<const State> next,
+                const Explain& explain_again = {});
   EpochAccounts(const EpochAccounts&) = delete;
   EpochAccounts& operator=(const EpochAccounts&) = delete;
 
-  Epoch epoch() const { return context_.epoch(); }
-  const Roster& roster() const { return context_.state.roster; }  // Without what the rule remembers.
-  const Roster& admitted() const { return admitted_; }            // Those that the next epoch's roster adds.
+  Epoch epoch() const { return verdict_.epoch; }
+  std::vector<RelayIndex> called(std::string_view name) const {
+    return relays_called(verdict_.relays, contacts_, name);
+  }
+  const Roster& admitted() const { return admitted_; }  // Those that the next epoch's roster adds.
   const Verdict& verdict() const { return verdict_; }
   const std::optional<std::vector<WholeGroup>>& groups() const { return explainer_.groups; }
   Account account_of(RelayIndex relay) const;
   Location location_of(RelayIndex relay) const;  // As of that account, and far quicker.
 
  private:
-  Context context_;
-  Measurements measurements_;
-  Explainer explainer_;
-  Verdict verdict_;  // As sealed. In step with the roster.
-  Offers offers_{verdict_, context_.state};
+  std::shared_ptr<const Network> network_;
+  RuleVersion rules_;
+  Draw draw_;
+  Verdict verdict_;  // As sealed. In step with the roster, as is the next.
+  std::vector<Contact> contacts_;
+  Bitmap witnesses_;
   Bitmap reported_;
+  Measurements measurements_;
+  Offers offers_;
+  Explainer explainer_;
   Roster admitted_;
 };
 

@@ -1,5 +1,7 @@
 #include "explain/relay_lookup.h"
 
+#include <ranges>
+
 namespace driftway {
 namespace {
 
@@ -14,20 +16,36 @@ std::optional<Endpoint> endpoint_in(std::string_view name) {
   }
 }
 
-}  // namespace
-
-std::vector<RelayIndex> relays_called(const Roster& roster, std::string_view name) {
-  if (const std::optional<RelayIndex> relay = find_relay(roster, name)) return {*relay};
+std::vector<RelayIndex> relays_at(const std::ranges::sized_range auto& contacts, std::string_view name) {
   const std::optional<Endpoint> sought = endpoint_in(name);
   std::vector<RelayIndex> at_address;
   std::vector<RelayIndex> at_port;
-  for (RelayIndex relay; sought && relay.value < roster.size(); ++relay.value) {
-    const Description& listed = roster[relay.value].entry.description;
-    if (listed.addresses.reachable_from(family_of(sought->ip)) != sought->ip) continue;
+  for (RelayIndex relay; sought && relay.value < contacts.size(); ++relay.value) {
+    const Contact contact = contacts[relay.value];
+    if (contact.addresses.reachable_from(family_of(sought->ip)) != sought->ip) continue;
     at_address.push_back(relay);
-    if (sought->port == listed.probe_port || sought->port == listed.peer_port) at_port.push_back(relay);
+    if (std::ranges::count(contact.ports, sought->port) != 0) at_port.push_back(relay);
   }
   return at_port.empty() ? at_address : at_port;
+}
+
+}  // namespace
+
+Contact Contact::of(const Relay& relay) {
+  const Description& listed = relay.entry.description;
+  return {listed.addresses, {listed.probe_port, listed.peer_port}};
+}
+
+std::vector<RelayIndex> relays_called(const Roster& roster, std::string_view name) {
+  if (const std::optional<RelayIndex> relay = find_relay(roster, name)) return {*relay};
+  return relays_at(roster | std::views::transform(Contact::of), name);
+}
+
+std::vector<RelayIndex> relays_called(std::span<const Audited> relays, std::span<const Contact> contacts,
+                                      std::string_view name) {
+  const auto found = std::ranges::lower_bound(relays, name, {}, &Audited::id);
+  if (found != relays.end() && found->id == name) return {{static_cast<std::uint32_t>(found - relays.begin())}};
+  return relays_at(contacts, name);
 }
 
 }  // namespace driftway

@@ -60,8 +60,8 @@ class Cities {
     body[Section::kReports] = reports;
     const Epoch epoch = chain_.context->epoch();
     chain_.close(body);
-    accounts_.emplace(chain_.network, state, body, chain_.archive.load<Verdict>(Table::kVerdict, epoch).value(),
-                      nullptr);
+    accounts_.emplace(std::make_unique<Context>(chain_.network, state), body,
+                      chain_.archive.load<Verdict>(Table::kVerdict, epoch).value(), nullptr);
   }
 
   std::string words_on(std::uint32_t relay) const {

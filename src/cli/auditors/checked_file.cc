@@ -49,8 +49,8 @@ CheckedExport checked_file(const std::filesystem::path& file, const std::filesys
 std::unique_ptr<const EpochAccounts> accounts_in(CheckedExport checked) {
   auto& [network, exported, outcome] = checked;
   if (!outcome.statement.complete) return nullptr;
-  return std::make_unique<const EpochAccounts>(network, std::move(exported.state), std::move(exported.record.body),
-                                               decode<Verdict>(outcome.verdict),
+  return std::make_unique<const EpochAccounts>(std::make_unique<Context>(network, std::move(exported.state)),
+                                               std::move(exported.record.body), decode<Verdict>(outcome.verdict),
                                                std::make_shared<const State>(std::move(outcome.next)));
 }
 
