@@ -30,10 +30,9 @@ std::optional<int> draw_rest(const Overlay& overlay, Random& random) {
 
 }  // namespace
 
-bool Ration::applies(bool for_deciding) const {
-  const bool is_deciding = peers_.own().stage != Stage::kOpen && peers_.overlay().roles().is_member();
-  return peers_.is_probing() || (is_deciding && !for_deciding);
-}
+bool Ration::is_deciding() const { return peers_.own().stage != Stage::kOpen && peers_.overlay().roles().is_member(); }
+
+bool Ration::applies(bool for_deciding) const { return peers_.is_probing() || (is_deciding() && !for_deciding); }
 
 bool Ration::is_resting() const {
   if (!rests_from_) return false;
@@ -49,9 +48,9 @@ bool Ration::is_turned_away(LinkId link) const {
   return is_resting() && !(is_relay && reserved_.available(outbox_.now.steady));
 }
 
-void Ration::spend(std::size_t bytes) {
+void Ration::spend(std::size_t bytes, std::size_t work_bytes) {
   const SteadyTime now = outbox_.now.steady;
-  allowance_.spend(now, bytes);
+  allowance_.spend(now, is_deciding() ? bytes + work_bytes : bytes);
   if (is_resting()) reserved_.spend(now, bytes);
   if (at_rest_.available(now)) at_rest_.spend(now, bytes);
   const State& open = peers_.overlay().context().state;

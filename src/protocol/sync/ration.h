@@ -20,7 +20,7 @@ class Ration {
   // `for_deciding`: the request is for the open epoch's block or certificates.
   bool applies(bool for_deciding = false) const;
   bool has_room() const { return waiting_.empty() && allowance_.available(outbox_.now.steady) && !is_resting(); }
-  void spend(std::size_t bytes);
+  void spend(std::size_t bytes, std::size_t work_bytes = 0);  // Work fills no line, so it counts only while deciding.
 
   bool hold(LinkId link, const Message& request);    // False if there is no room for it.
   std::optional<std::pair<LinkId, Message>> next();  // One whose turn has come.
@@ -34,6 +34,7 @@ class Ration {
   static constexpr std::size_t kReservedBytesPerSecond = 7'500;
 
   bool is_turned_away(LinkId link) const;
+  bool is_deciding() const;
   bool is_resting() const;
 
   Outbox& outbox_;

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kHandoverBytesPerSeat = sizeof(PublicKey) + sizeof(Signature);
 constexpr std::size_t kHandoverFixedBytes = 512;
 constexpr std::size_t kWorkBytesPerSentByte = 4;
-constexpr std::size_t kPatchIsQuickerBy = 4;  // Than reading a whole state.
+constexpr std::size_t kPatchIsQuickerBy = 4;  // Than reading a whole state. So is hashing it.
 constexpr std::size_t kWorkBytesOfASpeaker = 1000;
 constexpr std::size_t kMostPiecedBlocks = 3;
 
@@ -25,7 +25,10 @@ void SyncServer::advance(const OpenEpoch& open) {
   while (const auto turn = ration_.next()) {
     peers_.on_behalf_of(turn->first, [&] { serve(turn->first, turn->second, open, true); });
   }
-  if (outbox_.now.steady > pieced_at_ + outbox_.timeouts.silence) pieced_.clear();
+  if (outbox_.now.steady <= used_at_ + outbox_.timeouts.silence) return;
+  last_read_.reset();
+  pieced_.clear();
+  paged_state_.reset();
 }
 
 void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& open, bool has_waited) {
@@ -47,9 +50,9 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
           std::size_t bytes = std::holds_alternative<Outline>(reply)
                                   ? send_lists(link, request.epoch, std::get<Outline>(reply), open)
                                   : 0;
-          bytes += outbox_.send(std::span(&link, 1), reply) + work_bytes_ / kWorkBytesPerSentByte;
-          peers_.charge(link, bytes);
-          if (is_rationed) ration_.spend(bytes);
+          bytes += outbox_.send(std::span(&link, 1), reply);
+          peers_.charge(link, bytes + work_bytes_ / kWorkBytesPerSentByte);
+          if (is_rationed) ration_.spend(bytes, work_bytes_ / kWorkBytesPerSentByte);
         }
       },
       message);
@@ -133,26 +136,29 @@ std::optional<Message> SyncServer::answer(const GetHandovers& request, const Ope
 }
 
 std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpoch& /*open*/) {
-  if (!paged_state_ || paged_state_->first != request.epoch) {
+  used_at_ = outbox_.now.steady;
+  if (!paged_state_ || paged_state_->epoch != request.epoch) {
     std::optional<Bytes> stored = local_.archive.get({Table::kState, request.epoch});
     if (!stored) return std::nullopt;
     const std::size_t bases = local_.archive.bases_of({Table::kState, request.epoch});
     work_bytes_ += stored->size() + bases * (stored->size() / kPatchIsQuickerBy);
-    paged_state_.emplace(request.epoch, std::move(*stored));
+    paged_state_ = {request.epoch, std::move(*stored)};
   }
-  const ByteView state = paged_state_->second;
+  const ByteView state = paged_state_->bytes;
   const bool wants_index = request.page == GetState::kIndexAndFirstPage;
   const std::uint32_t number = wants_index ? 0 : request.page;
   const std::size_t offset = number * kPageBytes;
   if (offset > state.size()) return std::nullopt;
   const ByteView page = state.subspan(offset, std::min(kPageBytes, state.size() - offset));
-  StatePage reply{request.epoch, number, wants_index ? encode(StateIndex::of(state)) : Bytes{}};
-  if (wants_index) work_bytes_ += state.size();
+  if (wants_index && paged_state_->index.empty()) {
+    paged_state_->index = encode(StateIndex::of(state));
+    work_bytes_ += state.size() / kPatchIsQuickerBy;
+  }
+  StatePage reply{request.epoch, number, wants_index ? paged_state_->index : Bytes{}};
   reply.bytes.insert(reply.bytes.end(), page.begin(), page.end());
   if (!wants_index && State::electorate_hash_in(state)) {  // It saves a quarter.
     reply = {request.epoch, number + StatePage::kPacked, make_patch(page, {})};
   }
-  if (page.size() < kPageBytes) paged_state_.reset();
   return reply;
 }
 
@@ -177,6 +183,7 @@ std::optional<Message> SyncServer::answer(const GetStance& /*request*/, const Op
 
 std::shared_ptr<const Block> SyncServer::find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open) {
   if (std::shared_ptr<const Block> candidate = open.find_block(hash)) return candidate;
+  used_at_ = outbox_.now.steady;
   if (!last_read_ || last_read_from_ != epoch) {
     const std::optional<Bytes> bytes = local_.archive.get({Table::kBlock, epoch});
     if (!bytes) return nullptr;
@@ -199,7 +206,7 @@ const PiecedBlock* SyncServer::find_pieced(Epoch epoch, const Digest& hash, cons
     if (pieced_.size() == kMostPiecedBlocks) pieced_.pop_back();
     pieced_.emplace_front(hash, block);
   }
-  pieced_at_ = outbox_.now.steady;
+  used_at_ = outbox_.now.steady;
   return &pieced_.front().second;
 }
 

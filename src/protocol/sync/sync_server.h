@@ -43,8 +43,13 @@ class SyncServer {
   Epoch last_read_from_;
   // The one used last is first. A download takes many requests, and a few go on at once.
   std::list<std::pair<Digest, PiecedBlock>> pieced_;
-  SteadyTime pieced_at_;
-  std::optional<std::pair<Epoch, Bytes>> paged_state_;  // Until its last page has been sent.
+  struct PagedState {
+    Epoch epoch;
+    Bytes bytes;
+    Bytes index;  // Once a peer has asked for it.
+  };
+  std::optional<PagedState> paged_state_;
+  SteadyTime used_at_;  // Any of the above. They are dropped once no download goes on.
 };
 
 }  // namespace driftway
