@@ -7,7 +7,8 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kAccountBytesPerRelay = 6 << 10;  // With a margin.
+constexpr std::size_t kAccountBytesPerRelay = 4 << 10;  // With a margin.
+constexpr std::size_t kMostRelaysInASample = 12'000;    // So a survey may stay beside the largest accounts.
 constexpr std::size_t kMostShelved = 3;
 
 }  // namespace
@@ -18,8 +19,9 @@ AccountsShelf::AccountsShelf() : AccountsShelf(memory_limit_bytes() / 4 / kAccou
 void AccountsShelf::make_room(std::size_t relays) {
   std::unique_lock lock(mutex_);
   const std::size_t held = shelved_.size();
+  const std::size_t most = std::min(room_, std::max(kMostRelaysInSeveral, relays + kMostRelaysInASample));
   for (const auto& [place, each] : shelved_) relays += each.relays;
-  while (!shelved_.empty() && (shelved_.size() >= kMostShelved || relays > std::min(room_, kMostRelaysInSeveral))) {
+  while (!shelved_.empty() && (shelved_.size() >= kMostShelved || relays > most)) {
     relays -= shelved_.extract(shelved_.begin()).mapped().relays;
   }
   if (shelved_.size() == held) return;

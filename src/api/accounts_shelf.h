@@ -37,6 +37,7 @@ class AccountsShelf {
     const std::scoped_lock turn(large_chore);
     make_room(relays);
     std::shared_ptr<const Value> made = make();
+    if constexpr (requires { made->sample_size(); }) relays = made->sample_size();
     const std::scoped_lock lock(mutex_);
     shelved_[{epoch, typeid(Value)}] = {made, relays};
     return made;

@@ -29,6 +29,7 @@ struct Survey {
 
   explicit Survey(const JudgedEpoch& epoch, std::size_t sample = kUsualSample);
 
+  std::size_t sample_size() const { return subjects.size(); }
   bool is_verified(std::uint32_t relay) const { return verdict.findings[relay].status == Status::kVerified; }
 
   Rules rules;

@@ -684,6 +684,19 @@ TEST_F(ExplainTest, TheEpochThatTheNodeHasJudgedIsExplainedFromItsNotesEvenAroun
   EXPECT_EQ(api.answer({.target = path("x", "2")}).status, kUnavailable);
 }
 
+struct Sample {
+  static std::size_t sample_size() { return 7000; }
+};
+
+TEST(Shelf, KeepsASampleBesideALargeEpochAndOnlyThatWhileTheNodeJudges) {
+  AccountsShelf shelf(SIZE_MAX);
+  shelf.find_or_make<Sample>({2}, 100'000, [] { return std::make_shared<Sample>(); });
+  shelf.find_or_make<int>({1}, 100'000, [] { return std::make_shared<int>(); });
+  EXPECT_TRUE(shelf.find<Sample>({2}) && shelf.find<int>({1}));
+  shelf.make_room(0);
+  EXPECT_TRUE(shelf.find<Sample>({2}) && !shelf.find<int>({1}));
+}
+
 TEST(MemoryLimit, IsTheLeastOfTheGroupsAboveTheProcess) {
   const Scratch root;
   const std::size_t machine = memory_limit_bytes(root / "");
