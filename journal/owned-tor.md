@@ -40,7 +40,7 @@ Only the first row's exit was measured, by another model. The rest were reasoned
 - **Tor remembers that it has no path.** It works that out while the hop is closed, and `SETCONF` does not make it look again. Of 80 new Tors with a follower for middles, 9 stayed at 50% of their start, against none of 80 plain ones.
   After a restart it befell exits and middles each time. A test network's consensus comes every 20 s, which hid it: the real one's takes an hour.
   `NEWNYM` and `ACTIVE` did not help. Toggling `FetchDirInfoEarly` did, but it sends a client to the authorities. So the follower sends a reload that reads no file. Then 24 of 24 started.
-- **`%include` does not stop `SAVECONF`,** once any option has been set. [A part of that is open](bugs/saveconf-can-keep-a-list.md).
+- **`%include` does not stop `SAVECONF`,** once any option has been set. [The follower now spoils what it would save](bugs/saveconf-can-keep-a-list.md).
 - **A second model found [four more ways](bugs/other-ways-for-a-list-to-stay.md)** for a list to stay in force.
 
 ## What it costs

@@ -18,6 +18,12 @@ constexpr Seconds kLongestTimer{600};  // It stands still while the machine slee
 constexpr Milliseconds kBetweenLooksAtChild{100};
 constexpr int kStatusAfterSignal = 128;  // Plus the signal, as in a shell.
 
+// Tor saves a value that starts with a space as it is, and reads it back without the space. This one then starts with a
+// quote that never ends, so Tor refuses the whole file. Only a bridge authority uses the option.
+const client::TorSettings::value_type kSpoilerOfSavedFiles{
+    "BridgePassword", R"( \"driftway-audit: SAVECONF wrote a list of relays here that would never expire. )"
+                      "Remove this line and that list, and put the %include back"};
+
 std::vector<std::string> parts_of(std::string_view text, std::string_view separators) {
   std::vector<std::string> parts;
   boost::split(parts, text, boost::is_any_of(separators));
@@ -80,7 +86,9 @@ void OwnedTor::tend(Milliseconds patience) {
       if (!view_ || view_->dials_ipv6 != dials_ipv6()) look();
       enforce();
     }
-    if (event.starts_with("NOTICE Renaming old configuration file")) undo_saving();
+    if (event.starts_with("NOTICE Renaming old configuration file")) {
+      tell("a controller sent SAVECONF. Put the old torrc back, or Tor will refuse to start or reload");
+    }
     if (event.starts_with("STREAM ")) on_stream(event);
     start_first_circuit();
   });
@@ -116,8 +124,8 @@ void OwnedTor::take_over() {
   enforce();
 }
 
-// SAVECONF replaces the torrc by what Tor has in its memory, and tells of it only if Tor did not write the old one. So
-// no list may follow until the old one is back, and the hop is closed without the mark.
+// Somebody has taken the spoiler out of a saved torrc, and left the list. The hop is closed without the mark, so that
+// no list follows until the old torrc is back.
 void OwnedTor::undo_saving() {
   closed_ = client::tor_settings(hop_);
   set(closed_);
@@ -167,6 +175,7 @@ void OwnedTor::enforce() {
   if (is_open || is_behind)
     settings.back().second = (is_open ? settings.back().second : "0.0.0.0/0") + "," + options_.mark();
   const bool is_new = present != settings.back().second;
+  if (is_open || is_behind) settings.push_back(kSpoilerOfSavedFiles);  // It stays, since other followers may need it.
   if (is_behind) settings.emplace_back(kHoldsStreams, "1");
   if (hop_ == Hop::kEntry && view_ && !view_->dials_ipv6) settings.emplace_back("ClientUseIPv6", "0");
   // A conflux set that is half built when the list changes goes on to its old exit. But a relay needs conflux for

@@ -2,6 +2,7 @@
 //
 // No list can outlive its verdict there:
 // - Tor's configuration files only ever close the hop. So whenever Tor starts or reloads, it has no list.
+// - With each list comes a setting that Tor cannot read back. So if a controller saves both, Tor refuses the file.
 // - A list gets into Tor's memory only over a connection that owns Tor, and Tor exits as soon as that closes.
 // - While Tor has a list, a timer of the kernel's is set to kill this process, and so close that connection, just after
 //   the expiry. Only a process that still runs can put it off.
