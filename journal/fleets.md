@@ -26,7 +26,7 @@ A static node once corrupted its heap, inside SQLite by the look of it. We suspe
 
 The cap existed, as a bucket that holds a day's share, but was off. One address at 5 Mbit/s could empty that bucket in 80 minutes and keep it empty. It could also do so by refusals alone, at 75 connections a second.
 
-Now an address that has had 4 MB may use only half of the bucket. The test plays 14 hours in which clients want nine tenths of each hour's share in 12 minutes, beside one greedy address, a whole /16 of them, or 150 empty requests a second. No client is refused.
+Now an address that has had 4 MB may use only half of the bucket. The test plays seven hours in which clients want nine tenths of each hour's share in 12 minutes, beside one greedy address, a whole /16 of them, or 150 empty requests a second. No client is refused.
 
 | Wrong guess | What happened |
 |---|---|
