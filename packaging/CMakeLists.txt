@@ -9,7 +9,12 @@ install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME driftway-audit.con
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME driftway-audit.conf)
 install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME driftway-audit)
 # Laid out as in the source, so that the links between them work.
-install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
+file(GLOB pages RELATIVE ${PROJECT_SOURCE_DIR} ../*.md ../journal/*.md ../journal/bugs/*.md ../spec/*.md ../*/README.md
+                                               ../frozen/*/README.md ../lab/*/README.md ../tests/*/README.md)
+foreach(page ${pages})
+  cmake_path(GET page PARENT_PATH folder)
+  install(FILES ../${page} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${folder} OPTIONAL)
+endforeach()
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC USE_SOURCE_PERMISSIONS
         PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DOCDIR}/packaging)

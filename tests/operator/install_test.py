@@ -36,6 +36,11 @@ class Install(unittest.TestCase):
         self.assertIn(f"\nReadWritePaths=-{data}\n", unit)
         self.assertRegex((prefix / "share/man/man1/driftway-audit.1").read_text(), r"(?s)\.SS fetch.*not\\-in")
 
+        manual = prefix / "share/doc/driftway-audit"
+        for page in (manual / "README.md", *manual.glob("docs/*.md")):
+            for target in re.findall(r"\]\(([\w./-]+\.md)", page.read_text()):
+                self.assertTrue((page.parent / target).exists(), f"{page.name} links to {target}")
+
         script = (
             '. "$1"; COMP_WORDS=("$2" fetch --not); COMP_CWORD=2; _driftway_audit "$2" --not; echo "${COMPREPLY[@]}"'
         )
