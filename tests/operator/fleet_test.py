@@ -52,6 +52,7 @@ class Fleet(OperatorTest):
 
     def test_a_second_run_changes_nothing(self) -> None:
         keys = self.init("a,r1,", "b,r2,")
+        (self.folder / "nodes/nickname").symlink_to("a")
         written = {file: file.stat().st_mtime_ns for file in self.folder.glob("nodes/*/**/*")}
         self.assertEqual(self.init("b,r2,", "a,r1,"), keys)
         self.assertEqual({file: file.stat().st_mtime_ns for file in self.folder.glob("nodes/*/**/*")}, written)
@@ -84,6 +85,14 @@ class Fleet(OperatorTest):
         added |= {'address = "127.0.0.2"', "lat = 52.5", "lon = 13.4"}
         self.assertEqual(set(after.splitlines()) - set(before.splitlines()), added)
         self.assertEqual(re.findall("#.*", after), re.findall("#.*", before))
+
+    @unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs the last release")
+    def test_a_fleet_of_the_last_release_is_taken_over(self) -> None:
+        released = [f"{os.environ['RELEASED_PROGRAMS']}/driftway-audit", "init", "--dir", self.folder / "nodes"]
+        listed = subprocess.check_output([*released, *self.inventory("a,r1,", "a,r2,", "b,r3,")], text=True)
+        keys = {row["id"]: row["key"] for row in csv.DictReader(listed.splitlines())}
+        self.assertEqual(self.init("a,r1,", "b,r2,"), {"r1": keys["r1"], "r2": keys["r2"]})
+        self.assertEqual(self.hosted(), {"a": "r1", "b": "r3* r2"})
 
     def test_a_renamed_machine_keeps_its_folder(self) -> None:
         keys = self.init("a,r1,", "b,r2,")

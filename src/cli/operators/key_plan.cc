@@ -13,10 +13,6 @@ fs::path in_full(const fs::path& folder, const fs::path& file) {
   return fs::absolute(folder / file).lexically_normal();
 }
 
-bool is_in(const NodeConfig& config, const RelayConfig& relay) {
-  return std::ranges::count(config.relays, relay.key_file, &RelayConfig::key_file) != 0;
-}
-
 // Standing passes from an old key to a new one only on one node.
 [[noreturn]] void refuse_two_keys(const std::string& id, const fs::path& one, const fs::path& other) {
   throw Error(
@@ -89,7 +85,8 @@ KeyPlan::KeyPlan(const InitOptions& options, std::span<const NodePlan> plans, co
     // This run cannot reach the relay's new machine, so its key waits here under the name that is looked for there.
     for (const RelayConfig& relay : plan.present->relays) {
       const std::string& id = relay.description.id;
-      if (!is_in(plan.config, relay)) copy_to(in_full(plan.folder, usual_key_file(id)), key_in_settings(id).value());
+      if (needed_.contains(in_full(plan.folder, relay.key_file))) continue;
+      copy_to(in_full(plan.folder, usual_key_file(id)), key_in_settings(id).value());
     }
   }
 }

@@ -95,7 +95,7 @@ void add_former_machines(std::vector<NodePlan>& plans, const fs::path& fleet_fol
   std::set<fs::path> former;
   std::error_code absent;
   for (const fs::path& folder : fs::directory_iterator(fleet_folder, absent)) {
-    if (fs::exists(folder / "node.toml", absent)) former.insert(folder);
+    if (!fs::is_symlink(folder) && fs::exists(folder / "node.toml", absent)) former.insert(folder);
   }
   for (const NodePlan& plan : plans) former.erase(plan.folder);
   for (const fs::path& folder : former) {
