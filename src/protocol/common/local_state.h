@@ -44,7 +44,8 @@ struct LocalState {
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
   std::optional<std::uint32_t> last_pledged_percent;
   std::shared_ptr<const client::SealedTable> table;  // The last that TableFlood took.
-  std::pair<Epoch, Explain> explain_again;           // Of the last complete epoch that this run judged.
+  SteadyTime table_taken_at;
+  std::pair<Epoch, Explain> explain_again;  // Of the last complete epoch that this run judged.
   std::size_t replaced_disks = 0;  // The keys whose tickets the last block gave to new stores, if this run sealed it.
 
   bool serves_table_of(Epoch epoch) const { return table && table->epoch() == epoch; }

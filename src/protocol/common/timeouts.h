@@ -37,6 +37,8 @@ struct Timeouts {
   Milliseconds leaders_patience = first_view / 4;  // For fuller lists, or for the votes that finalize an earlier view.
   Milliseconds overdue = 2 * first_view;           // From the close. Then members that lack links ask for go-betweens.
   Milliseconds long_overdue{60'000};
+  Milliseconds before_the_bulk =
+      share(200, Milliseconds{250});                        // From serving a table to storing the rest of its epoch.
   Milliseconds before_next_epoch = share(100, Seconds{1});  // Left to passing the seal on, while peers lack it.
 
   // For a view with a proposal. It grows, so that it comes to exceed any network's delay.

@@ -335,11 +335,13 @@ void OpenEpoch::advance_until_decided() {
   speculation_.advance(gossip_);
 }
 
-// The table is committed first and alone, since clients wait for it.
+// Clients wait for the table, so it has the core and the disk to itself for a moment.
 void OpenEpoch::advance_until_sealed() {
   const bool is_served = local_.serves_table_of(context_->epoch());
   sealer_.advance(is_served ? &local_.table->seal.statement : nullptr);
-  if (sealer_.is_done() && (is_served || !context_->floods_tables() || !sealer_.table().bytes)) commit_seal();
+  if (!sealer_.is_done() || (!is_served && context_->floods_tables() && sealer_.table().bytes)) return;
+  if (!is_served || !local_.caught_up_at || outbox_.due(local_.table_taken_at + outbox_.timeouts.before_the_bulk))
+    commit_seal();
 }
 
 void OpenEpoch::publish_lists(const Bitmap& seats) {

@@ -39,7 +39,7 @@ bool TableFlood::is_still_the_last(Epoch epoch) const {
 void TableFlood::describe(NodeView& view) const {
   if (!local_.table || !is_still_the_last(local_.table->epoch())) return;
   view.table = local_.table;
-  view.table_taken_at = taken_at_;
+  view.table_taken_at = local_.table_taken_at;
 }
 
 TableFlood::Update TableFlood::table_of(std::optional<Epoch> last) {
@@ -138,7 +138,7 @@ void TableFlood::check(Pushed pushed) {
 void TableFlood::take(client::SealedTable table) {
   local_.table = std::make_shared<const client::SealedTable>(std::move(table));
   loaded_.reset();
-  taken_at_ = outbox_.now.steady;
+  local_.table_taken_at = outbox_.now.steady;
   outbox_.store({kStoredFile, encode(local_.table->file())});
   outbox_.note_step("table");
   outbox_.notice(fmt::format("epoch {}: serving its sealed table", epoch_.value));

@@ -18,7 +18,6 @@ class TableFlood {
   TableFlood(LocalState& local, Outbox& outbox, Peers& peers);
 
   void on_message(LinkId link, const Message& message);
-  // Call it after the open epoch's `advance`. What that then stores for the seal goes into a later commit than this.
   void advance(const Sealer& sealer);
   void describe(NodeView& view) const;
 
@@ -53,7 +52,6 @@ class TableFlood {
   std::optional<client::SealedTable> checked_;
   std::map<LinkId, Epoch> holders_;  // The last epoch whose table each has, or was sent.
 
-  SteadyTime taken_at_;
   std::vector<LinkId> lacking_;
   SteadyTime push_at_;
   std::optional<Lifetime> lifetime_{std::in_place};
