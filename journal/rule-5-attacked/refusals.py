@@ -188,11 +188,20 @@ def scatter(
         yield honest, game.play(event)
 
 
-def blackout(game: Game, west: float = -180, east: float = 180, spare: float = 0, least: float = 1) -> Epochs:
+def blackout(
+    game: Game,
+    west: float = -180,
+    east: float = 180,
+    spare: float = 0,
+    share: float = 0,
+    hidden: float = 0,
+    least: float = 1,
+) -> Epochs:
     """A few true witnesses split every town between two longitudes at once, so that none is left to clear the others.
 
     In the larger half of the towns of ten they are 45 ms slow with their neighbours, and in the other half they go
     offline. So neither is seen in the median town. Smaller towns do not count there, and get two slow keys each.
+    A town gets `spare` keys more, and `share` of its honest. With `hidden` all go offline.
     """
     world, atlas, honest = game.world, game.world.atlas, np.arange(len(game.world.relays))
     towns = world.towns()
@@ -200,8 +209,8 @@ def blackout(game: Game, west: float = -180, east: float = 180, spare: float = 0
     at: list[int] = []
     hides: list[bool] = []
     for rank, (anchor, size) in enumerate(t for t in towns if west < atlas.places.lon[t[0]] < east and t[1] >= least):
-        is_hidden = rank >= large // 2 - 1 and size >= 8
-        keys = int(spare + (4 + np.sqrt(size + 9) if is_hidden else (5 + np.sqrt(size + 3) // 6) // 2))
+        is_hidden = hidden > 0 or rank >= large // 2 - 1 and size >= 8
+        keys = int(spare + share * size + (4 + np.sqrt(size + 9) if is_hidden else (5 + np.sqrt(size + 3) // 6) // 2))
         if len(at) + keys <= room_in(world):
             at, hides = at + [anchor] * keys, hides + [is_hidden] * keys
     added = world.add(at)
