@@ -65,6 +65,23 @@ TEST(TableFlood, ReachesANodeThatWasDownAtTheClose) {
   slow.expect_the_table_alone();
 }
 
+TEST(TableFlood, ANodeThatThenJudgesOtherwiseStops) {
+  SlowFollower slow;
+  RuleBook rules = slow.node().installation.network->rules;
+  rules.versions.back().judge = [sound = rules.versions.back().judge](const auto&... inputs) {
+    Assessment judged = sound(inputs...);
+    judged.findings.front().margin ^= 1;
+    return judged;
+  };
+  slow.node().kill();
+  slow.node().installation.network = std::make_shared<const Network>(slow.node().installation.network->genesis, rules);
+  slow.node().start();
+  slow.run_until_sealed_elsewhere();
+  slow.expect_the_table_alone();
+  EXPECT_THAT([&] { slow.scene.simulation.run_for(Seconds{45}); },
+              testing::ThrowsMessage<std::exception>(testing::HasSubstr("but the committee sealed")));
+}
+
 // The follower's first copy comes from a peer that has altered it.
 void expect_to_be_refused(const std::function<void(client::RefreshFile&)>& alter) {
   SlowFollower slow;
