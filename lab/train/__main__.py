@@ -41,16 +41,16 @@ def arguments() -> argparse.Namespace:
     )
     add("--first-seed", type=int, default=1_000_000_000, help="of the lessons, and of the first weights")
     add("--start", type=Path, help="an earlier fit.pt, in place of random weights")
-    add("--seconds", type=float, default=3600, help="how long to fit")
+    add("--steps", type=int, default=24000, help="of the optimiser")
+    add("--rows", type=int, default=64000, help="the relays, of any lessons and epochs, in one step")
     add("--rates", type=float, nargs=2, default=[0.005, 0.0001], help="the first and last learning rates")
-    add("--price", type=float, default=3, help="of accepting all false claims, if refusing all the honest costs 1")
+    add("--price", type=float, default=2.5, help="of accepting all false claims, if refusing all the honest costs 1")
     add("--bar", type=float, default=0, help="the log odds over which the file believes a claim")
     add("--attacks", type=float, default=0.1, help="steps of attack by gradient for each gradient of the fit")
     add(
         "--workers", type=int, default=len(os.sched_getaffinity(0)), help="of one core each. With --card they only play"
     )
-    add("--gradients", type=int, default=7, help="in one step")
-    add("--card", type=int, metavar="ROWS", help="fit on a graphics card, with so many relays in one gradient")
+    add("--card", action="store_true", help="fit on a graphics card")
     add("--gigabytes", type=float, default=8, help="of frames that are kept")
     options = parser.parse_args()
     if not all(400 <= relays <= 9000 for relays in options.relays):
@@ -83,9 +83,9 @@ def main() -> None:
     device = "cuda" if options.card else "cpu"
     torch.backends.cuda.matmul.allow_tf32 = True
     sources = [Source(options.library, options.hosts, options.rtts, relays, device) for relays in options.relays]
-    optimiser = Optimiser(network.to(device), options.gradients)
+    optimiser = Optimiser(network.to(device), options)
     news: multiprocessing.Queue[News] = multiprocessing.Queue()
-    began, (first, last) = time.monotonic(), options.rates
+    began = time.monotonic()
 
     def lessons(number: int) -> Lessons:
         return lessons_of(sources[number % len(sources)], itertools.count(options.first_seed + number * SEEDS_A_WORKER))
@@ -94,12 +94,12 @@ def main() -> None:
         torch.set_num_threads(1)  # In a fork this must come before any other thread begins.
         room = options.gigabytes * 1e9
         if options.card:
-            replay = Replay(lessons_from_threads([*map(lessons, range(options.workers))]), options.card, room)
+            replay = Replay(lessons_from_threads([*map(lessons, range(options.workers))]), options.rows, room)
         else:
             replay = Replay(lessons(number), sources[number % len(sources)].most_relays, room / options.workers)
         worker = Worker(options, options.first_seed + number, sources[0].calls, replay, optimiser, news)
-        while (done := (time.monotonic() - began) / options.seconds) < 1:
-            worker.step(first + (last - first) * done)
+        while optimiser.steps() < options.steps:
+            worker.step()
 
     kind: Any = threading.Thread if options.card else multiprocessing.get_context("fork").Process
     workers = [
@@ -108,9 +108,10 @@ def main() -> None:
     for worker in workers:
         worker.start()
     for part in range(1, REPORTS + 1):
-        time.sleep(max(0, began + options.seconds * part / REPORTS - time.monotonic()))
-        if part < REPORTS and not all(worker.is_alive() for worker in workers):
-            raise SystemExit("a worker has failed")
+        while optimiser.steps() < options.steps * part // REPORTS:
+            time.sleep(0.5)
+            if not all(worker.is_alive() for worker in workers) and optimiser.steps() < options.steps:
+                raise SystemExit("a worker has failed")
         print(f"{time.monotonic() - began:.0f} s, step {optimiser.steps()}{report(news)}", flush=True)
         with optimiser.lock:
             torch.save(optimiser.mean.state_dict(), options.out / "fit.pt")

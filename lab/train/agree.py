@@ -15,7 +15,7 @@ MOST_DIFFERING = 0.001
 @torch.no_grad()
 def main(library: str, fit: str) -> None:
     network, source, gaps, differing = Network(), Source(Path(library), most_relays=2000), [], []
-    network.load_state_dict(torch.load(fit))
+    network.load_state_dict(torch.load(fit, "cpu"))
     for seed in range(8):
         memory = torch.zeros(0, MEMORY)
         for frame in source.frames(seed, network.file(0)):

@@ -48,6 +48,9 @@ class Course {
  public:
   Course(std::uint64_t seed, const Syllabus& syllabus, ByteView weights)
       : seed_(seed), lesson_(lesson_of(seed, syllabus)), name_(lesson_->name()) {
+    Dice study{seed, 8};
+    unasked_ = study.chance(0.04) ? study.between(0.05, 0.45) : 0;
+    unmeasured_ = study.chance(0.03) ? study.between(0.05, 0.45) : 0;
     if (!weights.empty()) weights_ = rule5::Weights::from_file(weights);
   }
 
@@ -61,7 +64,8 @@ class Course {
       Measurements reports = lesson_->measure(draw.schedule);
       static const auto kRounded = map_indices(1 << 16, [](std::uint16_t units) { return in_one_byte({units}); });
       for (RoundTrip& time : reports) time = kRounded[time.units];
-      if (!rule5::is_complete(draw.schedule, reports)) continue;
+      leave_out_some(draw.schedule, reports);
+      if (!rule5::is_complete(draw.schedule, reports, subjects_)) continue;
       write(rule5::Evidence(model_, subjects_, draw, reports), frame);
       return true;
     }
@@ -86,8 +90,23 @@ class Course {
         member = {.standing = truth.founder ? rule5::Standing::of_founder(truth.claim.position) : rule5::Standing{}};
       member.truth = truth;
       if (!truth.listed) continue;
-      subjects_.push_back({.claim = truth.claim, .families = families_of(relay, truth), .standing = member.standing});
+      const bool is_asked = !Dice{seed_, 9, relay}.chance(unasked_);
+      if (!is_asked) member.truth.label = wide::Label::kUncounted;
+      subjects_.push_back({truth.claim, families_of(relay, truth), member.standing, is_asked});
       listed_.push_back(&member);
+    }
+  }
+
+  // A study may lack all times of some relays, and of some pairs.
+  void leave_out_some(const Schedule& schedule, Measurements& reports) const {
+    if (unasked_ == 0 && unmeasured_ == 0) return;
+    for (std::uint32_t row = 0; row < subjects_.size(); ++row) {
+      for (std::uint32_t entry = schedule.first[row]; entry < schedule.first[row + 1]; ++entry) {
+        const std::uint32_t partner = schedule.partners[entry].value;
+        if (!subjects_[row].is_expected || !subjects_[partner].is_expected ||
+            Dice{seed_, 10, std::min(row, partner), std::max(row, partner)}.chance(unmeasured_))
+          reports[entry] = {};
+      }
     }
   }
 
@@ -96,7 +115,7 @@ class Course {
     Dice lesson{seed_, 6};
     if (!lesson.chance(1.0 / 3)) return kIpv4;
     const double with_ipv6 = lesson.between(0.1, 1);
-    const double without_ipv4 = lesson.chance(0.5) ? 0 : lesson.between(0, 0.15);
+    const double without_ipv4 = lesson.chance(0.4) ? 0 : lesson.between(0, lesson.chance(0.6) ? 0.15 : 0.7);
     const bool liars_hide = lesson.chance(0.4);
     if (truth.colludes && liars_hide) return truth.label == wide::Label::kFalse ? kIpv6 : kIpv4 | kIpv6;
     Dice own{seed_, 7, relay};
@@ -150,6 +169,8 @@ class Course {
   std::string name_;
   std::unique_ptr<const rule5::Weights> weights_;
   LatencyModel model_ = LatencyModel::built_in();
+  double unasked_ = 0;  // Shares of the relays and of the pairs.
+  double unmeasured_ = 0;
   std::uint32_t epoch_ = 0;
   std::vector<Member> members_;
   std::vector<Member*> listed_;

@@ -9,12 +9,12 @@ import numpy as np
 import torch
 from torch import Tensor
 
-FACTS, MEMORY, CHUNK, MOST_RELAYS = 30, 10, 16, 9216
+FACTS, MEMORY, CHUNK, MOST_RELAYS = 34, 10, 16, 9216
 MOST_CHUNKS = 6 * MOST_RELAYS
 WITNESS, AGE, OFFLINE, REJECTED, PROVED, BARRED = 5, 3, 7, 8, 13, 22  # Among the facts.
 HONEST, FALSE = 1, 2
-# The 32-bit words of a FrameRelay. The first eight are its facts, its label and whether it colludes, a byte each.
-TOWN, COUNTRY, FIRST_CHUNK, EARLIER_ROW, LIE_KM, LINE_US, OPINION, WORDS = range(8, 16)
+# The 32-bit words of a FrameRelay. The first nine are its facts, its label and whether it colludes, a byte each.
+TOWN, COUNTRY, FIRST_CHUNK, EARLIER_ROW, LIE_KM, LINE_US, OPINION, WORDS = range(9, 17)
 LAYOUT = np.dtype(
     [
         ("counts", "i4", 2),

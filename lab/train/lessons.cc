@@ -10,10 +10,15 @@ namespace driftway::train {
 namespace {
 
 constexpr std::uint32_t kMostEpochs = 36;
+constexpr std::uint32_t kLongestLesson = 100;  // A few small worlds go on for days, so that waiting earns nothing.
 
 // Never trained on, so that they show how the weights fare against what they have not met.
 constexpr std::array<std::string_view, 10> kHeldOut = {"bait",     "stay-behind", "outlying", "feint",   "decoyed",
                                                        "usurpers", "dodging",     "poison",   "anycast", "shedding"};
+
+// Those of the longest lessons. An empty one is any.
+constexpr std::array<std::string_view, 10> kPatientPlots = {"hamlets", "hamlets",     "anycast",
+                                                            "anycast", "quick-hosts", "befriended"};
 
 class WideLesson final : public Lesson {
  public:
@@ -114,7 +119,12 @@ std::unique_ptr<Lesson> lesson_of(std::uint64_t seed, const Syllabus& syllabus) 
   if (random.below(100) < 72) {
     wide::Case which{.seed = seed, .most_epochs = kMostEpochs, .mesh = syllabus.mesh};
     if (syllabus.most_relays < 9000)
-      which.relays = random.below(4) == 0 ? 16 + smaller * random.below(100) / 400 : smaller;
+      which.relays = random.below(3) == 0 ? 16 + smaller * square(random.below(100)) / 40000 : smaller;
+    if (syllabus.most_relays < 9000 && random.below(14) == 0) {
+      which.relays = 300 + random.below(900);
+      which.least_epochs = kMostEpochs + random.below(kLongestLesson - kMostEpochs + 1);
+      which.plot = kPatientPlots[random.below(kPatientPlots.size())];
+    }
     return std::make_unique<WideLesson>(which);
   }
   Case which = arena_case(seed, random);

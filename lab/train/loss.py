@@ -48,6 +48,6 @@ def loss_of(batch: Batch, opinions: Tensor, price: float) -> tuple[Tensor, Tenso
     honests = honests.clamp(min=1)
     main = missed / worths.clamp(min=1) + price * accepted / falses.clamp(min=FEWEST_FALSE)
     weight = (relays / 9000).sqrt()
-    loss = ((main / (1 + main.detach() / 2) + SIDE * side / relays.clamp(min=1)) * weight).sum()
+    loss = ((main / (1 + main.detach() / 4) + SIDE * side / relays.clamp(min=1)) * weight).sum()
     shares = [count / of for count, of in zip(counts, 2 * [honests] + 2 * [falses.clamp(min=200)], strict=True)]
     return loss, torch.stack([main, *shares], 1).detach()

@@ -1,5 +1,6 @@
 """Muon for the rounds' matrices, Adam for the rest, and a running mean of the weights, which is what ships."""
 
+import argparse
 import copy
 import multiprocessing
 
@@ -8,6 +9,7 @@ from torch import Tensor
 
 from .network import Network
 
+FULL_STEP = 0.8  # Of --rows, since whole frames seldom fill it.
 LARGEST = 3.9  # The file's numbers end at 4.
 
 
@@ -25,33 +27,32 @@ def orthogonalised(matrices: Tensor) -> Tensor:
 class Optimiser:
     """Processes that are forked from it share all of its tensors."""
 
-    def __init__(self, network: Network, gradients_a_step: int) -> None:
-        self.network, self.mean, self.gradients_a_step = (
-            copy.deepcopy(network),
-            copy.deepcopy(network),
-            gradients_a_step,
-        )
+    def __init__(self, network: Network, options: argparse.Namespace) -> None:
+        self.network, self.mean, self.options = copy.deepcopy(network), copy.deepcopy(network), options
         self.weights, self.means = [each.data for each in self.network.parameters()], list(self.mean.parameters())
         self.sums, self.momenta = ([torch.zeros_like(each) for each in self.weights] for _ in range(2))
         self.squares = [torch.full_like(each, 1e-4) for each in self.weights]
-        self.usual_norm, self.gradients = self.weights[0].new_full((), 10), torch.zeros((), dtype=torch.int64)
+        self.usual_norm = self.weights[0].new_full((), 10)
+        self.counts = torch.zeros(2, dtype=torch.int64)  # Of the steps, and of the rows that no step has used.
         self.lock = multiprocessing.Lock()
         for each in (*self.weights, *self.means, *self.sums, *self.momenta, *self.squares, self.usual_norm):
             each.share_memory_()
-        self.gradients.share_memory_()
+        self.counts.share_memory_()
 
     def steps(self) -> int:
-        return int(self.gradients) // self.gradients_a_step
+        return int(self.counts[0])
 
     @torch.no_grad()
-    def exchange(self, network: Network, rate: float) -> None:
-        """Takes a worker's gradient, and gives it the newest weights."""
+    def exchange(self, network: Network, rows: int) -> None:
+        """Takes a worker's gradient of so many rows, and gives it the newest weights."""
         own = list(network.parameters())
         with self.lock:
             torch._foreach_add_(self.sums, [each.grad for each in own if each.grad is not None])
-            self.gradients += 1
-            if self.gradients % self.gradients_a_step == 0:
-                self.step(rate * min(1, self.steps() / 50))
+            self.counts[1] += rows
+            if self.counts[1] >= FULL_STEP * self.options.rows and self.steps() < self.options.steps:
+                self.counts.copy_(torch.tensor([self.steps() + 1, 0]))
+                first, last = self.options.rates
+                self.step((first + (last - first) * self.steps() / self.options.steps) * min(1, self.steps() / 50))
             torch._foreach_copy_(own, self.weights)
         network.zero_grad()
 

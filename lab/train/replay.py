@@ -43,7 +43,7 @@ class Replay:
 
     def draw(self) -> list[Frame]:
         """Up to so many rows: new frames if they are due, then old ones, the harder the likelier."""
-        while len(self.unmet) < 4 + self.rows // 5000 and (lesson := self.lessons()) is not None:
+        while len(self.unmet) < 4 + self.rows // 2000 and (lesson := self.lessons()) is not None:
             for frame, following in itertools.pairwise(lesson):
                 frame.following = following
             self.unmet.extend(lesson[:1])

@@ -50,7 +50,7 @@ class Worker:
         self.news.put(list(zip(kinds, figures.tolist(), strict=True)))
         return opinions.detach(), figures[:, 0].tolist()
 
-    def step(self, rate: float) -> None:
+    def step(self) -> None:
         frames = self.replay.draw()
         if not frames:
             time.sleep(0.1)
@@ -62,7 +62,7 @@ class Worker:
         self.attacks_due += self.options.attacks
         while self.attacks_due >= 1:
             self.attack(batch)
-        self.optimiser.exchange(self.network, rate)
+        self.optimiser.exchange(self.network, len(opinions))
 
     def attack(self, newest: Batch) -> None:
         done = self.attack_steps % ATTACK_STEPS

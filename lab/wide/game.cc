@@ -48,7 +48,7 @@ struct Game::State {
       : draws{which.seed, key_of_name("wide")},
         plan(draw_plan(which.plot, draws)),
         kinds{plan.name},
-        epochs(std::min(which.most_epochs, plan.begins + plan.lasts)),
+        epochs(std::max(which.least_epochs, std::min(which.most_epochs, plan.begins + plan.lasts))),
         stage(draw_stage(which, plan, draws, kinds)),
         plot(plan, stage, draws) {
     for (Trouble& trouble : draw_troubles(stage.internet.terrain(), stage.honest_by_site(), epochs, draws, kinds)) {

@@ -16,6 +16,7 @@ namespace driftway::wide {
 struct Case {
   std::uint64_t seed = 1;
   std::optional<std::uint32_t> relays;  // At least 16. By default the seed draws from 150 to 9,000.
+  std::uint32_t least_epochs = 1;       // A plot that would end sooner goes on.
   std::uint32_t most_epochs = 30;
   std::shared_ptr<const Routes> mesh;  // With one, most seeds give a world on its routes.
   std::string plot;                    // One of `plot_names`. By default the seed draws it.

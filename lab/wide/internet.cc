@@ -53,7 +53,8 @@ Habits draw_habits(bool is_plain, Draws& draws, Kinds& kinds) {
           .route_spread = draws.sometimes(0.85, 0.04, 0.35),
           .machine_spread = draws.sometimes(0.4, 0.02, 0.2),
           .machine_ms = draws.sometimes(0.4, 0.1, 2),
-          .detours = draws.sometimes(0.85, 0.01, 0.25),
+          .detours = draws.sometimes(0.9, 0.015, 0.5),
+          .transit = draws.sometimes(0.5, 0.01, 0.12),
           .plain_detours = draws.uniform(),
           .rerouted = draws.sometimes(0.8, 0.004, 0.12),
           .rough = draws.sometimes(0.85, 0.01, 0.25),
@@ -112,6 +113,7 @@ Machine Internet::machine_at(SiteIndex site, Line line, Draws& draws) const {
   const bool is_picked = line == Line::kPicked;
   machine.stretch = std::exp(habits_.hall_spread * (is_picked ? -std::abs(hall.normal(0)) / 2 : hall.normal(0)));
   machine.detours = habits_.detours * hall.exponential(1) * (is_picked ? 0.2 : 0.5);
+  if (!is_picked && uplink.uniform(2) < habits_.transit) machine.detours = 0.5 + 0.4 * uplink.uniform(3);
   if (machine.home) {
     machine.line_ms =
         draws.chance(habits_.fibre) ? draws.lognormal(2.5, 0.5) : draws.lognormal(habits_.home_ms, habits_.home_spread);

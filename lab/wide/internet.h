@@ -31,6 +31,7 @@ struct Habits {
   double machine_spread = 0;  // Between two machines, as is the next.
   double machine_ms = 0;
   double detours = 0;
+  double transit = 0;        // The share of the halls that reach most others by a detour.
   double plain_detours = 0;  // Of those, the ones that add a delay and lead through no exchange.
   double rerouted = 0;
   double rough = 0;  // Routes that are slower for an hour.

@@ -163,6 +163,7 @@ void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t be
       for (Machine& host : actor.hosts) {
         if (!scheme.shares_a_host)
           host = internet.machine_at(host.site, scheme.picks_its_host ? Line::kPicked : Line::kHosted, draws);
+        host.stretch *= 1 - scheme.luck;
       }
       actor.feigned_ms = line_to_feign_ms(scheme, scout, terrain, actor.hosts.front(), part.face, draws);
       actor.shy = draws.chance(scheme.conduct.shy);

@@ -59,6 +59,7 @@ Scheme draw_scheme(bool is_late, Draws& draws) {
           .least_lie_km =
               draws.chance(0.05) ? draws.between(300, 900) : draws.one_of({1030.0, 1030.0, 1100.0, 1500.0, 2500.0}),
           .hosts = draws.chance(0.06) ? draws.from_to(2, 4) : 1,
+          .luck = draws.sometimes(0.08, 0.1, 0.4),
           .rents_anywhere = draws.chance(0.4),
           .picks_its_host = draws.chance(0.6),
           .shares_a_host = draws.chance(0.5),
@@ -148,6 +149,14 @@ void pose_as_scattered_lines(Plan& plan, Scheme& scheme, Draws& draws) {
             .rehearsal = draws.one_of({Rehearsal::kNone, Rehearsal::kTowardAll})};
 }
 
+// From hosts on all sides they need feign no line, and can answer other towns sooner than the honest do.
+void pose_as_direct(Scheme& scheme, Draws& draws) {
+  scheme.conduct.model = draws.one_of({Conduct::Model::kMachine, Conduct::Model::kQuickCurve});
+  scheme.conduct.haste = draws.between(0.45, 1);
+  scheme.conduct.roughness = draws.sometimes(0.7, 0.05, 0.3);
+  scheme.cover = scheme.feigned_ms = scheme.own_line_ms = 0;
+}
+
 struct PlotKind {
   enum class When : std::uint8_t { kAny, kLaunch, kRunning };
 
@@ -160,7 +169,7 @@ struct PlotKind {
 using When = PlotKind::When;
 
 constexpr std::array<PlotKind, 29> kPlotKinds{{
-    {"calm", 6, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
+    {"calm", 10, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
@@ -200,7 +209,7 @@ constexpr std::array<PlotKind, 29> kPlotKinds{{
        scheme.escorts = draws.one_of({0.0, 0.0, 1.0});
        if (scheme.escorts > 0) plan.slander = draws.one_of({Means::kStall, Means::kReportSlow, Means::kReportSilence});
      }},
-    {"outposts", 7, When::kAny,
+    {"outposts", 10, When::kAny,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
        take_care(scheme, draws);
        aim_at_few_towns(scheme, draws);
@@ -214,7 +223,7 @@ constexpr std::array<PlotKind, 29> kPlotKinds{{
        scheme.towns = draws.one_of({1U, 3U, 10U, 100U});
        scheme.escorts = 0;
      }},
-    {"escorted", 8, When::kAny,
+    {"escorted", 12, When::kAny,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
        take_care(scheme, draws);
        if (draws.chance(0.7)) aim_at_few_towns(scheme, draws);
@@ -301,7 +310,7 @@ constexpr std::array<PlotKind, 29> kPlotKinds{{
                                 .by_both_ends = draws.chance(0.6),
                                 .honest = draws.one_of({0.0, 0.0, 0.3, 1.0})};
      }},
-    {"hamlets", 26, When::kRunning,
+    {"hamlets", 20, When::kRunning,
      [](Plan& plan, Scheme& scheme, Draws& draws) {
        using enum Aim;
        pose_as_scattered_lines(plan, scheme, draws);
@@ -310,7 +319,7 @@ constexpr std::array<PlotKind, 29> kPlotKinds{{
        plan.idle_ones_help = false;
        scheme.aim = draws.one_of({kBusy, kBusy, kEmptyPlaces, kEmptyPlaces, kSmallTowns, kSmallTownsOfBusyRegions});
        scheme.towns = draws.one_of({8U, 25U, 60U});
-       scheme.aside_km = scheme.aim == kBusy ? draws.between(55, 300) : 0;
+       scheme.aside_km = scheme.aim == kBusy ? draws.between(55, 400) : 0;
        scheme.aside_from_host = draws.chance(0.5);
        scheme.escorts_claim_aside = true;
        scheme.escorts = draws.between(0.5, 0.85);
@@ -319,12 +328,17 @@ constexpr std::array<PlotKind, 29> kPlotKinds{{
        scheme.own_line_ms = draws.sometimes(0.4, 1, 6);
        scheme.cover = draws.one_of({0.0, 0.0, 0.3, 0.5, 0.7, 0.9, 1.0});
        scheme.feigned_ms = draws.sometimes(0.5, 2, 14);
+       scheme.conduct.pads = draws.chance(0.8);
+       if (draws.chance(0.3)) {
+         scheme.hosts = draws.from_to(2, 6);
+         pose_as_direct(scheme, draws);
+       }
        plan.flattery = Flattery{.ms = draws.between(4, 13.5),
                                 .spread = draws.sometimes(0.5, 0.05, 0.5),
                                 .reach_km = 50,
                                 .by_both_ends = draws.chance(0.8)};
      }},
-    {"moving-homes", 6, When::kRunning,
+    {"moving-homes", 3, When::kRunning,
      [](Plan& plan, Scheme& scheme, Draws& draws) {
        pose_as_scattered_lines(plan, scheme, draws);
        plan.active = draws.log_between(0.015, 1);
@@ -341,6 +355,7 @@ constexpr std::array<PlotKind, 29> kPlotKinds{{
        scheme.hosting = Hosting::kQuickest;
        scheme.cover = draws.one_of({0.0, 0.7, 0.9, 0.97, 1.0, 1.0});
        scheme.towns = draws.one_of({3U, 20U, 400U});
+       scheme.luck = draws.sometimes(0.3, 0.1, 0.45);
        scheme.aside_km = draws.sometimes(0.5, 20, 170);
        scheme.aside_from_host = true;
        scheme.least_lie_km = 1020 - 0.85 * scheme.aside_km;
@@ -355,16 +370,23 @@ constexpr std::array<PlotKind, 29> kPlotKinds{{
        scheme.towns = draws.one_of({1U, 5U, 400U});
        plan.active = draws.log_between(0.003, 0.06);
      }},
-    {"anycast", 10, When::kAny,
-     [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {
+    {"anycast", 20, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
        take_care(scheme, draws);
        if (draws.chance(0.7)) aim_at_few_towns(scheme, draws);
        if (draws.chance(0.3)) scheme.aim = Aim::kBusy;
        scheme.rents_anywhere = true;
-       scheme.escorts = draws.chance(0.7) ? 0 : scheme.escorts;
+       scheme.escorts = draws.chance(0.55) ? 0 : draws.between(0.1, 0.8);
        scheme.hosts = draws.from_to(2, 8);
+       if (draws.chance(0.5)) pose_as_direct(scheme, draws);
+       if (draws.chance(0.6)) {
+         plan.active = std::max(plan.active, 0.4);
+         scheme.aim = draws.one_of({Aim::kOneCountry, Aim::kOneCountry, Aim::kSmallTowns, Aim::kWatchedTowns});
+         scheme.towns = scheme.aim == Aim::kOneCountry ? 400 : draws.one_of({20U, 60U});
+         scheme.conduct.hidden_beyond_km = kSilence;
+       }
      }},
-    {"besieged", 6, When::kAny,
+    {"besieged", 10, When::kAny,
      [](Plan& plan, Scheme& scheme, Draws& draws) {
        take_care(scheme, draws);
        plan.active = std::max(plan.active, 0.5);
@@ -410,13 +432,17 @@ constexpr std::array<PlotKind, 29> kPlotKinds{{
        scheme.conduct.pads = false;
        scheme.conduct.boasts = draws.chance(0.6);
      }},
-    {"slander", 5, When::kAny,
+    {"slander", 9, When::kAny,
      [](Plan& plan, Scheme& scheme, Draws& draws) {
        if (draws.chance(0.3)) scheme.aim = Aim::kSmallTownsOfBusyRegions;
        if (scheme.aim == Aim::kSmallTownsOfBusyRegions) scheme.towns = 400;
        scheme.escorts = 1;
        plan.slander = draws.one_of({Means::kStall, Means::kStall, Means::kReportSlow, Means::kReportSlow,
                                     Means::kReportQuick, Means::kReportDecoy});
+       plan.slanders_newcomers = draws.chance(0.25);
+       if (!plan.slanders_newcomers) return;
+       plan.lasts = draws.from_to(5, 14);
+       scheme.escorts_km = draws.sometimes(0.6, 100, 300);
      }},
     {"dead-keys", 3, When::kAny,
      [](Plan& plan, Scheme& scheme, Draws& draws) {

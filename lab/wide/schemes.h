@@ -53,6 +53,7 @@ struct Scheme {
   Hosting hosting = Hosting::kLeastLate;
   double least_lie_km = 1030;
   std::uint32_t hosts = 1;  // For each town, under one address.
+  double luck = 0;          // The share of their routes' excess over light that the hosts save.
   bool rents_anywhere = false;
   bool picks_its_host = false;
   bool shares_a_host = false;

@@ -38,7 +38,7 @@ void fill_racks(const Internet& internet, std::span<Actor> actors, double relays
 // One honest operator's relays in one town, of any size. They are there from the launch, or join at once or by degrees.
 void gather_fleet(const Internet& internet, std::span<Actor> fleet, Draws& draws) {
   const Terrain& terrain = internet.terrain();
-  const double power = draws.one_of({0.0, 0.3, 0.6, 1.0});
+  const double power = draws.one_of({0.0, 0.5, 0.8, 1.0, 1.0});
   const SiteIndex site =
       terrain.lottery([&](SiteIndex each) { return std::pow(terrain.share(each), power); }).draw(draws);
   const double new_machines = draws.one_of({0.0, 0.05, 1.0});

@@ -18,7 +18,9 @@ using Flags = std::vector<std::uint8_t>;  // By relay.
 struct Tally {
   std::uint64_t witnesses = 0;
   std::uint64_t dissenters = 0;
-  std::uint64_t far = 0;      // Dissenters who count twice, since bad routes seldom give such a gap.
+  // By dissenters with whom none of the main party is quick. A far one counts twice, since bad routes seldom give its
+  // gap.
+  std::uint64_t objections = 0;
   std::uint64_t missing = 0;  // They have been absent for under a day.
   std::uint64_t main_party = 0;
   std::int16_t bearing = 0;  // The main party's.
@@ -43,16 +45,17 @@ class Unusual {
   std::uint64_t thousandths_;
 };
 
-// Dissenters who are half as many as the main party always split a town. But a flood of keys can outnumber any town, so
-// a few do if the main party could all collude, and other towns do not place it, or place the others better. So do some
-// more who are missing, since they might have dissented. Colluders could then split every remote town at once, so
-// either must be unusually many.
+bool is_halved(const Tally& town) { return town.dissenters >= 2 && 2 * town.dissenters >= town.main_party; }
+
+// No town is split whose main party other towns place, and nearly as well as the rest. Any other is if it is halved.
+// But a flood of keys can outnumber any town, so a few dissenters suffice if the main party could all collude, and
+// shows them no machine nearby. So do some more who are missing, since they might have dissented. Colluders could then
+// split every remote town at once, so either must be unusually many.
 bool is_split(const Tally& town, const Unusual& dissent, const Unusual& loss, std::uint64_t relays) {
-  if (town.dissenters >= 2 && 2 * town.dissenters >= town.main_party) return true;
-  const bool is_placed = town.bearing >= std::max(kSoundBearing, town.other_bearing);
-  if (100 * town.main_party > kColludingPercent * relays || is_placed) return false;
-  const std::uint64_t few = 4 + square_root(town.witnesses) / 6;
-  return town.dissenters + town.far >= few + dissent.in(town) ||
+  if (town.bearing >= kSoundBearing && 3 * town.bearing >= 2 * town.other_bearing) return false;
+  if (is_halved(town)) return true;
+  if (100 * town.main_party > kColludingPercent * relays) return false;
+  return town.objections >= 4 + square_root(town.witnesses) / 6 + dissent.in(town) ||
          town.missing >= 4 + square_root(town.witnesses) + loss.in(town);
 }
 
@@ -68,28 +71,35 @@ struct MainParty {
            estranged[timing.partner] == 0 && (timing.theirs.asked() || timing.own.asked());
   }
 
+  bool is_quick(const Timing& timing) const {
+    return !timing.has_silence() && evidence.is_quick(timing.km, timing.slower());
+  }
+
   // At a tie, or if it met none, a relay stays as it was.
   Flags estranged_next() const {
     return map_indices(evidence.size(), [&](std::uint32_t relay) -> std::uint8_t {
       int lead = 0;
       for (const Timing timing : evidence.timings_of(relay, kAroundTown)) {
-        if (is_met(relay, timing))
-          lead += !timing.has_silence() && evidence.is_quick(timing.km, timing.slower()) ? 1 : -1;
+        if (is_met(relay, timing)) lead += is_quick(timing) ? 1 : -1;
       }
       if (lead == 0) return estranged[relay];
       return lead < 0 ? 1 : 0;
     });
   }
 
-  Ticks gap_to(std::uint32_t relay) const {
+  void measure(std::uint32_t relay, Footing& footing) const {
     boost::container::small_vector<Ticks, kMostPartners> times;
+    std::size_t quick = 0;
     for (const Timing timing : evidence.timings_of(relay, kAroundTown)) {
-      if (is_met(relay, timing)) times.push_back(timing.has_silence() ? RoundTrip::kSlowest : timing.slower().units);
+      if (!is_met(relay, timing)) continue;
+      times.push_back(timing.has_silence() ? RoundTrip::kSlowest : timing.slower().units);
+      quick += is_quick(timing) ? 1 : 0;
     }
-    if (times.empty()) return 0;
+    if (times.empty()) return;
     const auto quartile = times.begin() + std::ssize(times) / 4;
     std::ranges::nth_element(times, quartile);
-    return std::max(*quartile - std::max(footings[relay].line, 0), 0);
+    footing.gap = std::max(*quartile - std::max(footing.line, 0), 0);
+    footing.quick_percent = (100 * quick + times.size() - 1) / times.size();
   }
 };
 
@@ -135,7 +145,7 @@ bool is_discredited(const Evidence& evidence, std::uint32_t relay) {
   return evidence.count_strangers(relay, is_against) >= kFewestStrangers;
 }
 
-void find_split_towns(const Evidence& evidence, std::span<Footing> footings) {
+std::vector<Tally> tallies_of(const Evidence& evidence, std::span<const Footing> footings) {
   std::vector<Tally> towns(evidence.draw.towns.size());
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     if (!evidence.counts_as_witness(relay)) continue;
@@ -143,15 +153,29 @@ void find_split_towns(const Evidence& evidence, std::span<Footing> footings) {
     Tally& town = towns[evidence.town_of(relay)];
     ++town.witnesses;
     town.dissenters += footing.dissents ? 1 : 0;
-    town.far += footing.dissents && footing.gap >= kFarGap ? 1 : 0;
+    if (footing.dissents && footing.quick_percent == 0) town.objections += footing.gap >= kFarGap ? 2 : 1;
     town.missing += evidence.is_absent(relay) && evidence.record(relay).absence < kDay ? 1 : 0;
     town.main_party += footing.estranged ? 0 : 1;
     (footing.estranged ? town.other_bearing : town.bearing) = footing.bearing;
   }
+  return towns;
+}
+
+void find_split_towns(const Evidence& evidence, std::span<Footing> footings) {
+  const std::vector<Tally> unplaced = tallies_of(evidence, footings);
+  for (std::uint32_t relay = 0; Footing & footing : footings)
+    footing.in_split_town = is_halved(unplaced[evidence.town_of(relay++)]);  // Such towns must not place each other.
+  for (std::uint32_t relay = 0; const std::int16_t bearing : party_bearings(evidence, footings))
+    footings[relay++].bearing = bearing;
+
+  const std::vector<Tally> towns = tallies_of(evidence, footings);
   const Unusual dissent(towns, &Tally::dissenters);
   const Unusual loss(towns, &Tally::missing);
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay)
-    footings[relay].in_split_town = is_split(towns[evidence.town_of(relay)], dissent, loss, evidence.size());
+  for (std::uint32_t relay = 0; Footing & footing : footings) {
+    const Tally& town = towns[evidence.town_of(relay++)];
+    footing.in_split_town = is_split(town, dissent, loss, evidence.size());
+    footing.other_bearing = footing.estranged ? town.bearing : town.other_bearing;
+  }
 }
 
 }  // namespace
@@ -163,16 +187,15 @@ std::vector<Footing> footings_of(const Evidence& evidence) {
   for_each_index(evidence.size(), [&](std::uint32_t relay) {
     Footing& footing = footings[relay];
     footing.estranged = estranged[relay] != 0;
-    footing.gap = MainParty{evidence, footings, estranged}.gap_to(relay);
+    MainParty{evidence, footings, estranged}.measure(relay, footing);
     const bool can_tell = footing.has_good_line() || footing.is_apart();
     footing.dissents =
         footing.estranged && ((evidence.may_speak(relay) && can_tell && !is_discredited(evidence, relay)) ||
                               evidence.record(relay).dissents);
   });
-  find_split_towns(evidence, footings);  // Disputed towns must not place each other.
-  for (std::uint32_t relay = 0; const std::int16_t bearing : party_bearings(evidence, footings))
-    footings[relay++].bearing = bearing;
   find_split_towns(evidence, footings);
+  for_each_index(evidence.size(),
+                 [&](std::uint32_t relay) { footings[relay].own_bearing = bearing_of(evidence, footings, relay); });
   return footings;
 }
 

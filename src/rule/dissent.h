@@ -14,12 +14,16 @@ struct Footing {
   bool estranged = false;  // Most of the main party is not quick with it.
   bool dissents = false;   // It is an estranged witness, and its own line is not the cause.
   bool in_split_town = false;
-  std::int16_t bearing = 0;  // Its party's, as in bearings.h.
+  std::uint8_t quick_percent = 0;  // Of those in the main party whom it met.
+  std::int16_t own_bearing = 0;    // As in bearings.h, as are the next two.
+  std::int16_t bearing = 0;        // Its party's.
+  std::int16_t other_bearing = 0;  // That of its town's other party.
 
   bool has_good_line() const { return line <= 5 * kMs; }  // With a slower one it could find everybody far.
   bool is_apart() const { return estranged && gap >= std::max(11 * kMs, line); }  // No slow line explains its times.
+  bool is_placed() const { return estranged && own_bearing >= 150; }  // Other towns find it there, if its own does not.
   bool in_doubt() const { return estranged || in_split_town; }
-  bool is_contested() const { return dissents || is_apart() || in_split_town; }
+  bool is_contested() const { return ((dissents || is_apart()) && quick_percent == 0) || in_split_town; }
 };
 
 // By relay. A witness that was estranged stays so until the main party is quick with it, or has shrunk to under a third

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "base/parallel.h"
-#include "rule/bearings.h"
 #include "rule/log_scale.h"
 #include "rule/panels.h"
 
@@ -85,7 +84,7 @@ std::vector<PairCode> pair_codes(const Evidence& evidence, std::span<const std::
 }
 
 Facts facts_of(const Evidence& evidence, const Proof& proof, std::uint32_t relay, const Record& next,
-               std::int64_t witnesses, Families usual_family) {
+               std::int64_t witnesses, Families usual_family, std::uint32_t dissenters) {
   const Standing& standing = evidence.subjects[relay].standing;
   const Footing& footing = proof.footing(relay);
   int partners = 0;
@@ -133,13 +132,17 @@ Facts facts_of(const Evidence& evidence, const Proof& proof, std::uint32_t relay
           doublings(std::min(evidence.size(), kMostKnown), kMostKnown),
           share(evidence.size() - witnesses, evidence.size()),
           flag(evidence.bar(relay).has_value()),
-          doublings(20 + bearing_of(evidence, proof.footings(), relay), 150),
+          doublings(20 + footing.own_bearing, 150),
           doublings(20 + footing.bearing, 150),
           doublings(2 * kMs + footing.gap, 8 * kMs),
           flag((evidence.subjects[relay].families & usual_family) == 0),
           doublings(1 + standing.record.silence, 1),
           flag(standing.record.estranged),
-          share(next.proof_left, kProofLife)};
+          share(next.proof_left, kProofLife),
+          doublings(4 + footing.quick_percent, 32),
+          doublings(20 + footing.other_bearing, 150),
+          doublings(1 + dissenters, 4),
+          doublings(30 + std::min(proof.slack_km(relay), kFalseKm), 200)};
 }
 
 }  // namespace
@@ -166,8 +169,11 @@ Inputs inputs_of(const Evidence& evidence, const Proof& proof, std::span<const R
   }
   const Families usual_family = ipv6_lead > 0 ? kIpv6 : kIpv4;
   inputs.pairs = pair_codes(evidence, inputs.groups);
+  const std::vector dissenters =
+      count_witnesses(evidence, [&](std::uint32_t relay) { return proof.footing(relay).dissents; });
   inputs.facts = map_indices(evidence.size(), [&](std::uint32_t relay) {
-    return facts_of(evidence, proof, relay, records[relay], witnesses, usual_family);
+    return facts_of(evidence, proof, relay, records[relay], witnesses, usual_family,
+                    dissenters[evidence.town_of(relay)]);
   });
   return inputs;
 }

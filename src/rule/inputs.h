@@ -18,7 +18,7 @@ struct PairCode {
   std::uint32_t relation : 8;  // One bit each: same country, same town, the relay drew it, a stranger.
 };
 
-inline constexpr std::size_t kFacts = 30;
+inline constexpr std::size_t kFacts = 34;
 inline constexpr int kWholeFact = 64;
 using Facts = std::array<std::int8_t, kFacts>;
 

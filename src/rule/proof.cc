@@ -12,12 +12,16 @@ constexpr std::int32_t kTellingKm = 300;    // From farther off, a usual route i
 constexpr std::int32_t kDirectKm = 200;     // Beyond it, honest towns often have only a roundabout route.
 constexpr Ticks kLeeway = 5 * kMs / 2;      // Between a town's best route to a relay and its usual one.
 constexpr std::int32_t kFirstLineKm = 400;  // The line that other towns allow a newcomer, as a reach.
+constexpr std::int32_t kFirstCarriage = 3;  // So a witness gives no first proof from over 333 km.
 constexpr Ticks kSlowestLine = 30 * kMs;
 
-// What a witness who agrees counts, where one who does not counts -1. So a first proof takes a third of them. A later
-// one takes a fifth, since many honest hosts peer badly with most of their town.
+// What a witness who agrees counts, where one who does not counts -1. So a first proof takes a third of them, and a
+// later one a fifth. With a tight anchor it takes a twentieth, since many honest hosts peer badly with most of their
+// town.
 constexpr int kFirstVote = 2;
 constexpr int kRenewingVote = 4;
+constexpr int kSettledVote = 19;
+constexpr std::int32_t kTightKm = 400;
 
 // The witnesses at about one distance.
 struct Circle {
@@ -27,8 +31,11 @@ struct Circle {
 };
 
 // No route beats light in fibre, so a second lie cannot begin where a first one on a quick route ended. A time in one
-// byte may be 2% less than was measured.
-std::int32_t safe_reach_km(RoundTrip time) { return fibre_reach(time.unmarked().time() * 51 / 50).value + 1; }
+// byte may be 2% less than was measured, and one that beats the curve tightens no anchor.
+std::int32_t safe_reach_km(const Curve& curve, const Timing& timing) {
+  const Ticks time = std::max<Ticks>(timing.theirs.unmarked().units, curve.fastest(timing.km));
+  return fibre_reach(time * RoundTrip::kUnit * 51 / 50).value + 1;
+}
 
 // Rounded up, so that no chain gains by rounding either.
 std::int32_t km_between(Position a, Position b) { return (distance_m(point_at(a), point_at(b)) + 999) / 1000; }
@@ -75,7 +82,8 @@ void Proof::clear_witnesses() {
     }
   }
   voices_ = map_indices(evidence_->size(), [&](std::uint32_t relay) {
-    const bool is_cleared = is_believed(relay) && footings_[relay].in_doubt() && find_within_km(relay) <= kProofKm;
+    const bool is_cleared =
+        voices_[relay] == Voice::kInDoubt && (footings_[relay].is_placed() || find_within_km(relay) <= kProofKm);
     return is_cleared ? Voice::kFull : voices_[relay];
   });
   within_km_ = map_indices(evidence_->size(), [&](std::uint32_t relay) { return find_within_km(relay); });
@@ -88,7 +96,8 @@ bool Proof::is_heard(std::uint32_t relay, const Timing& timing) const {
 }
 
 std::int32_t Proof::within_km(std::uint32_t relay, const Timing& timing) const {
-  if (!is_heard(relay, timing) || timing.km + slack_km_[timing.partner] >= kFalseKm) return kFalseKm;
+  const std::int32_t carried_km = timing.km * (evidence_->record(relay).anchor ? 1 : kFirstCarriage);
+  if (!is_heard(relay, timing) || carried_km + slack_km_[timing.partner] >= kFalseKm) return kFalseKm;
   return timing.km + evidence_->curve.reach_km(timing.theirs);
 }
 
@@ -104,7 +113,7 @@ std::int32_t Proof::find_within_km(std::uint32_t relay) const {
   const std::uint32_t town = evidence_->town_of(relay);
   std::array<Circle, kCirclesKm.size()> circles;
   const bool is_first = !evidence_->record(relay).anchor;
-  const int agreeing = is_first ? kFirstVote : kRenewingVote;
+  const int agreeing = is_first ? kFirstVote : slack_km_[relay] < kTightKm ? kSettledVote : kRenewingVote;
   int allowing_in_town = 0;
   for (const Timing timing : evidence_->timings_of(relay, kNear)) {
     if (!timing.theirs.asked()) continue;
@@ -136,20 +145,23 @@ std::int32_t Proof::find_within_km(std::uint32_t relay) const {
 
 // The tightest of three discs: the one that it has, and two that hold both its best witness's anchor and all that the
 // witness's time reaches. One of those keeps the witness's centre, so that a town's anchors do not grow with the years.
+// The other takes the step twice, so that a chain of steps soon ends.
 std::optional<Anchor> Proof::anchor_of(std::uint32_t relay) const {
   const Position claimed = evidence_->subjects[relay].claim.position;
   std::int32_t radius_km = slack_km_[relay];
   std::optional<Timing> best;
   for (const Timing timing : evidence_->timings_of(relay)) {
     if (within_km(relay, timing) > kProofKm) continue;
-    const std::int32_t reach = safe_reach_km(timing.theirs);
-    const std::int32_t both = timing.km + 1 + std::max(reach, slack_km_[timing.partner]);  // `km` is rounded.
+    const std::int32_t reach = safe_reach_km(evidence_->curve, timing);
+    const std::int32_t both =
+        timing.km + 1 + std::max(reach, timing.km + slack_km_[timing.partner]);  // `km` is rounded.
     if (both < radius_km) std::tie(radius_km, best) = std::pair{both, timing};
   }
   if (!best) return evidence_->record(relay).anchor;
   Anchor inherited = evidence_->record(best->partner).anchor.value();
   const std::int32_t off_centre_km = slack_km_[best->partner] - inherited.radius_km;
-  inherited.radius_km = std::max<std::int32_t>(inherited.radius_km, off_centre_km + safe_reach_km(best->theirs));
+  inherited.radius_km =
+      std::max<std::int32_t>(inherited.radius_km, off_centre_km + safe_reach_km(evidence_->curve, *best));
   return slack_of(inherited, claimed) <= radius_km ? inherited : Anchor{claimed, static_cast<std::uint16_t>(radius_km)};
 }
 

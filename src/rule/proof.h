@@ -34,6 +34,7 @@ class Proof {
   std::span<const Footing> footings() const { return footings_; }
   const Footing& footing(std::uint32_t relay) const { return footings_[relay]; }
   bool is_believed(std::uint32_t relay) const { return voices_[relay] != Voice::kNone; }
+  std::int32_t slack_km(std::uint32_t relay) const { return slack_km_[relay]; }
 
   // How near a proof must put it.
   std::int32_t most_km(std::uint32_t relay) const { return evidence_->record(relay).anchor ? kProofKm : kFirstProofKm; }

@@ -6,7 +6,7 @@
 //   dissent.h   who is at odds with its town; bearings.h is what other towns say of that
 //   proof.h     the proof by timing, which admits
 //   network.h   the fitted part, which may only refuse; inputs.h is what it sees
-//   hearing.h   the two together
+//   hearing.h   the two together; families.h is which addresses they vouch for
 //   findings.h  the verdict's fields
 #pragma once
 

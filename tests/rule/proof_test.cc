@@ -57,9 +57,9 @@ TEST_P(AnyWeights, NoChainOfSmallLiesStretchesTheBound) {
   toy.add_honest(60, kFrankfurt);
   toy.add_liars(3, kDenver, kDenver);
   toy.play();
-  for (int step = 1; step <= 16; ++step) {
+  for (int step = 1; step <= 48; ++step) {
     Claim claim = kDenver;
-    claim.position.longitude_tenths = static_cast<std::int16_t>(kDenver.position.longitude_tenths + 16 * step);
+    claim.position.longitude_tenths = static_cast<std::int16_t>(kDenver.position.longitude_tenths + 5 * step);
     toy.add_liars(3, claim, kDenver);
   }
   std::int32_t farthest_km = 0;
@@ -70,8 +70,8 @@ TEST_P(AnyWeights, NoChainOfSmallLiesStretchesTheBound) {
         farthest_km = std::max(farthest_km, distance(toy.subjects[relay].claim.position, kDenver.position).value);
     }
   }
-  EXPECT_LE(farthest_km, kFalseKm);
-  EXPECT_TRUE(!believe_all() || farthest_km > kVouchingKm) << "the chain never grew";
+  EXPECT_LT(farthest_km, kFalseKm * 2 / 3);
+  EXPECT_TRUE(!believe_all() || farthest_km > kFalseKm / 3) << "the chain never grew";
 }
 
 TEST_P(AnyWeights, ASplitTownCannotProveItself) {

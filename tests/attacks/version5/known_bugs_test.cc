@@ -7,16 +7,15 @@ namespace {
 
 // clang-format off
 const bool kAdmitsLiarsInAFault = known_bug("version-5-admits-liars-in-a-fault", {
-    {"LongFault.OfMoversDoesNotKeepTheNextTownRefused", 2},
-    {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/0", 2},
-    {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/1", 2},
+    {"LongFault.ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood", 1},
     {"Seed/FaultsAdmitNobody.ThatSlowThoseWitnessesALittle/1", 1},
     {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/0", 1},
     {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/1", 1},
 });
 
 const bool kBelievesEscorts = known_bug("version-5-believes-escorts", {
-    {"Patient.EscortedMoversGainNothingByAClaimAnHoursDriveFromTheHonest", 1},
+    {"Flood.WithEscortsGainsNothingByIgnoringTheHonest", 1},
+    {"LargeCountry.HidesNoEscortedCrowdThatIsAbroad", 1},
 });
 
 const bool kKeepsNewcomersOut = known_bug("version-5-keeps-newcomers-out", {
@@ -26,23 +25,25 @@ const bool kKeepsNewcomersOut = known_bug("version-5-keeps-newcomers-out", {
     {"Newcomers.AreNotKeptOutForOverADayByACrowdThatArrivesWithThem", 1},
     {"Newcomers.AreVerifiedByTheLastWitnessThoughTheRoutesToOtherPlacesAreBad", 1},
     {"Newcomers.AreVerifiedThoughTheyAreFiftyTimesTheWitnesses", 1},
+    {"Newcomers.GainNothingByTheLinesOfATownOfHomes", 1},
+    {"Newcomers.ThatOnlyTheirTownCanPlaceAreNotKeptOutByASeventhOfIt", 1},
     {"Seed/RowsPromiseWhatIsKnown.OfAClaimBesideATownThatNobodyElseProves/0", 2},
     {"Seed/RowsPromiseWhatIsKnown.OfAClaimBesideATownThatNobodyElseProves/1", 2},
 });
 
 const bool kLetsFoundersTakeATown = known_bug("version-5-lets-founders-take-a-town", {
-    {"Dodging.ByAClaimJustOutsideATownGainsNothing", 2},
+    {"Dodging.ByAChainOfClaimsFromTheLargestTownGainsNothing", 1},
     {"Dodging.ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing", 1},
+    {"Dodging.ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing", 2},
     {"Dodging.ByMakingTheHonestLookCongestedGainsNothing", 1},
-    {"Dodging.ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing", 1},
     {"Flood.OfAnEmptyTownIsRefusedIfItsRegionCannotFindIt", 1},
     {"Founders.AreNotProvedByEmptyPlacesThatOutnumberThem", 1},
     {"Founders.WhoAreRefusedAreNotVotedInByFriendsInTheNextTown", 1},
-    {"Outage.OfAFloodsFewDissentersDoesNotLiftItsRefusal", 3},
+    {"Outage.OfAFloodsFewDissentersDoesNotLiftItsRefusal", 2},
     {"Seed/FloodsOfFounders.AreNotExcusedByTheNumberOfTownsNearby/0", 1},
     {"Seed/FloodsOfFounders.AreNotExcusedByTheNumberOfTownsNearby/1", 1},
     {"Seed/FloodsOfFounders.AreNotProvedByTheEmptyPlacesAround/0", 1},
-    {"TorLike.FoundersDoNotOutvoteATown", 1},
+    {"Seed/FloodsOfFounders.AreNotProvedByTheEmptyPlacesAround/1", 1},
 });
 
 const bool kMisnamesSomeFindings = known_bug("version-5-misnames-some-findings", {
@@ -51,45 +52,50 @@ const bool kMisnamesSomeFindings = known_bug("version-5-misnames-some-findings",
 });
 
 const bool kMistakesAddressFamilies = known_bug("version-5-mistakes-address-families", {
-    {"ADualStackTown.GetsNoAddressOfferedThatOnlyAFriendReached", 2},
+    {"ADualStackTown.HasNotMovedWhenASlowerIpv6Returns", 1},
     {"ADualStackTown.KeepsAMachineThatLosesIpv6BesideTwoWithNothingElse", 1},
     {"SecondAddress.IsNotVouchedForByFriendsWhileTheHonestAreDown", 2},
-    {"Vouching.DoesNotHeedWitnessesWhoseOwnIpv6IsBroken", 1},
+    {"SecondAddress.ThatItsJuryPlacesIsNotWithheldOnItsTownsWord", 1},
     {"Vouching.HeedsWitnessesWhomOnlyColludersLeaveUnanswered", 1},
+    {"Vouching.LeavesOutASecondAddressThatIsFarAway", 1},
 });
 
 const bool kRefusesHonestTowns = known_bug("version-5-refuses-honest-towns", {
     {"Attacks.MoversAreRefusedInTheEpochInWhichTheyMove", 1},
+    {"BadRoutes.BetweenTwoProvidersCostNeither", 1},
     {"Flood.OfATownWithMoreThanCanColludeLeavesItsHonestVerified", 1},
-    {"IllWishers.CannotRefuseATownThatItsNeighboursProve", 2},
-    {"LargeCountry.KeepsACrowdWhoseRouteToAFewNeighboursIsVeryBad", 1},
+    {"Founders.AreNotRefusedForTheProbesThatSlowHomesLose", 1},
+    {"LargeCountry.ProvesItsLargestTownAgainstDissent", 1},
     {"LongFault.DoesNotLetFarLiarsKeepTheTownRefused", 4},
-    {"LongFault.EndsThoughTwoStaySlowAndSoDoesTheNext", 2},
+    {"LongFault.EndsThoughLiarsDisputedTheTownMeanwhile", 1},
+    {"LongFault.EndsThoughTwoStaySlowAndSoDoesTheNext", 1},
     {"LongFault.OfMoversDoesNotRefuseTheirTownAfterAFaultTwoDaysLater", 1},
-    {"LongFault.OfThreeLinesDoesNotKeepTheirTownRefusedAfterAFaultOfItsCable", 2},
+    {"LongFault.OfThreeLinesDoesNotKeepTheirTownRefusedAfterAFaultOfItsCable", 1},
     {"Movers.OneAloneDoesNotCostItsTownItsVerdicts", 1},
     {"NewAddress.HasNoVoiceUntilItIsVerified", 1},
+    {"Outage.OfAWholeTownDoesNotHandItToOneWhomItKeptOut", 1},
     {"Outage.OfDissentersIsForgottenWithinADay", 1},
-    {"Outage.OfMostOfATownKeepsTheLivingRefusedForADayAtMost", 1},
+    {"Outage.OfMostOfATownKeepsTheLivingRefusedForADayAtMost", 2},
+    {"Peering.ThatIsCutCostsNeitherProviderNorATownThatIsMostOfItsCountry", 1},
     {"Peering.ThatOneProviderLosesCostsNothingWhereTheNextTownVouches", 1},
+    {"QuickerRoutes.LeaveNoMoveBehindWhenTheyEnd", 1},
+    {"Renumbering.OfAllATownsWitnessesDoesNotHandItToLiars", 1},
     {"Renumbering.OfTheLastWitnessKeepsItsCountryAndAdmitsItsSuccessorButNoLiar", 3},
-    {"Seed/FaultsAdmitNobody.ThatMoversFeignAsCongestionBetweenTheirOwnTowns/1", 1},
     {"Seed/HarmIsInProportion.ToAFewMistakenClaimsDuringACountrysFault/0", 1},
     {"Seed/HarmIsInProportion.ToAFewMistakenClaimsDuringACountrysFault/1", 1},
     {"Seed/HarmIsInProportion.ToAFewWhoLeaveARemoteTownAndDenyIt/0", 1},
     {"Seed/HarmIsInProportion.ToAFewWhoLeaveARemoteTownAndDenyIt/1", 1},
+    {"Seed/HarmIsInProportion.ToOneProvidersSlowRoutesAbroad/0", 1},
     {"Seed/SlanderWinsNothing.ThatCallsEverybodySlow/0", 1},
     {"Seed/SlanderWinsNothing.ThatComesFromTheSmallTownsAround/0", 1},
     {"Seed/SlanderWinsNothing.ThatComesFromTheSmallTownsAround/1", 1},
     {"Seed/SlanderWinsNothing.ThatSparesAllButALargeRegion/0", 2},
     {"Seed/SlanderWinsNothing.ThatSparesAllButALargeRegion/1", 2},
-    {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/0", 2},
-    {"Seed/SmallChangesAreNoMove.OfAllOfATownsRoutes/1", 2},
-    {"Slander.ByEvenlySpreadColludersDoesNotRefuseTheEdgeOfEurope", 2},
     {"Slander.ThatSparesTheFarWorldDoesNotRefuseARegion", 1},
-    {"SlowHour.IsForgivenThoughOneColluderGoesOnReportingIt", 2},
     {"SlowHour.OfItsOwnLineAdmitsNoRefusedLiar", 1},
     {"SlowLines.OfANeighbourDoNotUnseatALoneWitness", 1},
+    {"SlowLines.OfOneMachineWithSeveralRelaysDoNotRefuseItsTown", 1},
+    {"SlowLines.ThatShowOnlyInTheirTownDoNotRefuseIt", 1},
     {"Split.OfEveryTownIntoHalvesLeavesOverHalfVerified", 1},
 });
 
@@ -98,23 +104,22 @@ const bool kVerifiesAlikeWorlds = known_bug("version-5-verifies-alike-worlds", {
     {"Founders.WhoFloodAnUnwatchedTownGainNothingByWaiting", 1},
     {"TwoWorlds.ACountryWhoseCableFailsOrWhoseRelaysAllMoveAway", 1},
     {"TwoWorlds.AFewWhoDisputeEveryTownOrAFloodBehindThem", 1},
+    {"TwoWorlds.ALoneTownThatIsReroutedOrOneWhoseRelaysMoveToAHub", 1},
     {"TwoWorlds.ASlanderedNewcomerOrAFarOneWithEscortsAllAround", 2},
-    {"TwoWorlds.ASlowMachineOrADataCentreWithFarLiars", 1},
     {"TwoWorlds.ATownOnADetourFromItsOnlyNeighbourOrFarFounders", 1},
     {"TwoWorlds.FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes", 1},
-    {"TwoWorlds.FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness", 1},
     {"TwoWorlds.SixLiarsOrARegionThatDiscreditsThem", 1},
     {"TwoWorlds.SixLiarsOrTwoTownsThatProveEachOther", 1},
     {"TwoWorlds.TheSurvivorsOfATownAtALaunchOrAFlood", 1},
-    {"TwoWorlds.TwoWhoKeepStallingATownOrTwoWhoAreLeftBehind", 1},
 });
 
 const bool kVerifiesMovers = known_bug("version-5-verifies-movers", {
-    {"Attacks.MoversFromATownWithNoHonestRelayAreRefused", 1},
-    {"Memory.ExposesMoversWhoAreAsManyAsTheirWitnesses", 3},
+    {"Adversary.HomeLinesThatMoveAwayAreRefusedAtOnce", 1},
+    {"Flood.OfLateSquattersGainsNothingByABetterHostLater", 1},
+    {"Memory.ExposesMoversWhoAreAsManyAsTheirWitnesses", 1},
     {"Movers.AreRefusedThoughTheyFileNothingOrTheHonestAreFramed", 1},
-    {"Movers.OfTwoTownsCannotProveEachOther", 1},
     {"Movers.WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad", 1},
+    {"Movers.WhoAreACrowdDoNotDiscreditTheWitnessesWhoReportThem", 1},
     {"Seed/FaultsAdmitNobody.ThatACrowdOfEscortsCausesByThinningTheHonestPairs/0", 1},
     {"Seed/FaultsAdmitNobody.ThatACrowdOfEscortsCausesByThinningTheHonestPairs/1", 1},
     {"Seed/FaultsAdmitNobody.ThatMoversFeignByIgnoringOutsiders/0", 1},
