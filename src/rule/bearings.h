@@ -7,8 +7,8 @@
 
 namespace driftway::rule5 {
 
-// `footings` say who is in doubt, and so has no vote.
-std::int16_t bearing_of(const Evidence& evidence, std::span<const Footing> footings, std::uint32_t relay);
+// By relay. `footings` say who is in doubt, and so has no vote.
+std::vector<std::int16_t> own_bearings(const Evidence& evidence, std::span<const Footing> footings);
 
 // By relay: that of all its town's witnesses with good lines who are estranged, or not, as it is.
 std::vector<std::int16_t> party_bearings(const Evidence& evidence, std::span<const Footing> footings);

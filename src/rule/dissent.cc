@@ -194,8 +194,8 @@ std::vector<Footing> footings_of(const Evidence& evidence) {
                               evidence.record(relay).dissents);
   });
   find_split_towns(evidence, footings);
-  for_each_index(evidence.size(),
-                 [&](std::uint32_t relay) { footings[relay].own_bearing = bearing_of(evidence, footings, relay); });
+  for (std::uint32_t relay = 0; const std::int16_t bearing : own_bearings(evidence, footings))
+    footings[relay++].own_bearing = bearing;
   return footings;
 }
 
