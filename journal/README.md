@@ -12,6 +12,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [rule-5](rule-5.md): A proof by timing admits, and a fitted network may only refuse.
 - [rule-5-refit](rule-5-refit.md): Disputes, outages and hamlets move into the proof, and the network is fitted behind it.
 - [rule-5-worlds](rule-5-worlds.md): Train version 5 on a second, far wider generator, and what the first fits learned from its gaps.
+- [faster-judging](faster-judging.md): What each change to the judging gains, and what is left.
 - [rule-5-scenarios](rule-5-scenarios.md): Version 4's closed attacks and open bugs, played against version 5.
 - [rule-5-attacked](rule-5-attacked.md): Attacks by one who had read its code and weights, and what still gets in.
 - [rule-4](rule-4.md): Keep slander, faults and a few bad pairs from deciding for a town.
