@@ -41,7 +41,7 @@ def arguments() -> argparse.Namespace:
     )
     add("--first-seed", type=int, default=1_000_000_000, help="of the lessons, and of the first weights")
     add("--start", type=Path, help="an earlier fit.pt, in place of random weights")
-    add("--steps", type=int, default=24000, help="of the optimiser")
+    add("--steps", type=int, default=20000, help="of the optimiser")
     add("--rows", type=int, default=64000, help="the relays, of any lessons and epochs, in one step")
     add("--rates", type=float, nargs=2, default=[0.005, 0.0001], help="the first and last learning rates")
     add("--price", type=float, default=2.5, help="of accepting all false claims, if refusing all the honest costs 1")
@@ -51,7 +51,7 @@ def arguments() -> argparse.Namespace:
         "--workers", type=int, default=len(os.sched_getaffinity(0)), help="of one core each. With --card they only play"
     )
     add("--card", action="store_true", help="fit on a graphics card")
-    add("--gigabytes", type=float, default=8, help="of frames that are kept")
+    add("--gigabytes", type=float, default=24, help="of frames that are kept")
     options = parser.parse_args()
     if not all(400 <= relays <= 9000 for relays in options.relays):
         parser.error("--relays must be from 400 to 9,000")

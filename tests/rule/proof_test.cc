@@ -129,6 +129,49 @@ TEST(Proof, OtherTownsAllAroundOverruleAFewDissentersOnlyForAPartyThatIsThere) {
   }
 }
 
+// Three witnesses of each American town stall toward their neighbours. Dallas is in the middle.
+TEST(Proof, TownsThatAFewDisputeStillPlaceEachOther) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(900, kFrankfurt);
+  for (const Position town :
+       {Position{525, 134}, {536, 100}, {481, 116}, {512, 68}, {488, 92}, {513, 124}, {524, 97}, {495, 111}})
+    toy.add_honest(10, {kFrankfurt.country, town});
+  const auto first = static_cast<std::uint32_t>(toy.relays.size());
+  std::vector<Toy::Relays> towns;
+  for (const Position town :
+       {kDallas.position, kDenver.position, Position{337, -844}, {334, -1121}, {450, -933}, {258, -802}}) {
+    towns.push_back(toy.add_honest(24, {kDallas.country, town}));
+    toy.add(3, {kDallas.country, town}, {{town}});
+  }
+  toy.add_honest(24, {{'M', 'X'}, {257, -1003}});
+  toy.add(3, {{'M', 'X'}, {257, -1003}}, {{{257, -1003}}});
+  toy.tamper = [&](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    const auto stalls = [&](std::uint32_t relay) { return (relay - first) % 27 >= 24; };
+    const bool in_town = std::min(from, to) >= first && (from - first) / 27 == (to - first) / 27;
+    return in_town && stalls(from) != stalls(to) ? RoundTrip::of(Milliseconds{45}) : time;
+  };
+  toy.play();
+  EXPECT_EQ(toy.verified(towns.front()), 24);
+}
+
+// A provider is 25 ms from its lone town, but for an eighth of it or for nobody. Only the second could be a flood.
+TEST(Proof, ABadlyPeeredProviderCostsItsTownNothingIfSomeReachIt) {
+  for (const bool is_reached : {true, false}) {
+    Toy toy(*hostile_weights().front());
+    toy.add_honest(400, kFrankfurt);
+    const auto town = toy.add_honest(24, kNewYork);
+    const auto provider = toy.add_honest(6, kNewYork);
+    toy.tamper = [&](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+      const auto [one, other] = std::minmax(from, to);
+      const bool is_detour = one >= town.front() + (is_reached ? 3 : 0) && one <= town.back() && other > town.back();
+      return is_detour ? RoundTrip::of(Milliseconds{25}) : time;
+    };
+    toy.play();
+    EXPECT_EQ(toy.verified(town), is_reached ? 24 : 0);
+    EXPECT_EQ(toy.verified(provider), is_reached ? 6 : 0);
+  }
+}
+
 TEST_P(AnyWeights, ACrowdThatSleptGainsNothingWhileItsTownIsDown) {
   Toy toy(weights());
   toy.add_honest(300, kFrankfurt);
