@@ -15,8 +15,8 @@ Every step kept the hash of the findings and standings. `bench/audit` has the sa
 | Change | Before, ms | After | Why it was slow |
 |---|---:|---:|---|
 | Layers take 16 relays at once, in a layout with no sum across lanes, and relays are taken town by town | 560 | 320 | Each of 384 rows a round ended in a horizontal sum, and 72 KB of weights came from the second cache for every relay. |
-| Each relay's partners are also kept in order of distance, and what a pair asks of its partner lies in 8 bytes | 525 | 350 | Ten passes tested each pair's distance, which no processor predicts, and then read a subject of 196 bytes at random. |
-| A panel's and the strangers' places in the list of partners are found once | 100 | 55 | There were 80 binary searches for each relay. |
+| Each relay's partners are also kept in order of distance, and what a pair asks of its partner lies in 8 bytes | 510 | 290 | Ten passes tested each pair's distance, which no processor predicts, and then read a subject of 196 bytes at random. |
+| A panel's and the strangers' places in the list of partners are found once | 100 | 40 | There were 80 binary searches for each relay. |
 | The 32 quickest sightings are ranked by counting | 105 | 50 | It sorted 80 keys to keep 32. |
 | Other towns' votes are counted in the roster's order | 140 | 110 | By party, each relay's pairs were a miss in the cache. |
 | **The whole** | **1,400 to 1,600** | **1,040** | |
