@@ -47,6 +47,7 @@ By the arithmetic, it now takes five providers with 64 addresses each to empty t
 | A mark from `init` that the keys have never run | Copying the folder out again would bring the mark back. |
 
 Of 65 variants of an inventory as spreadsheets and people save it, 33 gave the same result, and 32 were refused with the line and the cause. None was misread.
+A model that wrote none of this made 842 random changes of an inventory, killed 301 of the runs, and lost no key. It found that a folder was renamed before the checks that could refuse the run.
 
 ## The whole table of adoption
 

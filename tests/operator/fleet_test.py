@@ -97,6 +97,7 @@ class Fleet(OperatorTest):
     def test_a_renamed_machine_keeps_its_folder(self) -> None:
         keys = self.init("a,r1,", "b,r2,")
         before = self.files("nodes/a")
+        self.assertIn("only one node can listen", self.refusal("another,r1,", "again,r2,"))
         self.assertEqual(self.init("another,r1,", "b,r2,"), keys)
         self.assertEqual((self.files("nodes/another"), self.hosted()), (before, {"another": "r1", "b": "r2"}))
 

@@ -267,6 +267,12 @@ void run_init(const InitOptions& options) {
   for (std::size_t node = 0; node < plans.size(); ++node) write_node(options, plans[node], keys, texts[node], rows);
   keys.remove_old_copies();
   for (const std::string& each : news) tell("{}", each);
+  for (const NodePlan& plan : plans) {
+    if (plan.new_name.empty()) continue;
+    fs::rename(plan.folder, plan.new_name);
+    sync_folder_of(plan.new_name);
+    tell("renamed {} to {}, which has its relays at the same address", plan.folder.string(), plan.new_name.string());
+  }
   tell_next_steps(options, plans, keys);
   write_output(directory_text(rows));
 }

@@ -5,7 +5,6 @@
 #include "base/loopback.h"
 #include "cli/operators/bindings.h"
 #include "explain/relay_health.h"
-#include "files/whole_file.h"
 #include "http/client/url_text.h"
 
 namespace driftway {
@@ -111,9 +110,7 @@ void add_former_machines(std::vector<NodePlan>& plans, const fs::path& fleet_fol
       plans.push_back({.folder = folder, .is_for_this_machine = false});
       continue;
     }
-    fs::rename(folder, renamed->folder);
-    sync_folder_of(renamed->folder);
-    tell("renamed {} to {}, which has its relays at the same address", folder.string(), renamed->folder.string());
+    renamed->new_name = std::exchange(renamed->folder, folder);
   }
 }
 

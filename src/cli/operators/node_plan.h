@@ -15,6 +15,7 @@ struct NodePlan {
   std::optional<Restored> restored;
   std::optional<NodeConfig> present;  // What its settings are, if it has any,
   NodeConfig config;                  // and what they are to be.
+  std::filesystem::path new_name;     // For the folder, once all else is written. Mostly empty.
 
   std::filesystem::path settings_file() const { return folder / "node.toml"; }
 };
@@ -27,8 +28,8 @@ std::vector<Description> descriptions_in(std::span<const RelayConfig> relays);
 // The wildcard of each of the relays' families, which also works behind a NAT. Relays on loopback stay there.
 std::vector<Endpoint> listeners(std::span<const Description> relays, std::uint16_t port);
 
-// Gives a plan to each machine of `fleet_folder` that the inventory no longer has. If one has only been renamed, its
-// folder is renamed instead, at once.
+// Gives a plan to each machine of `fleet_folder` that the inventory no longer has. One that has only been renamed
+// keeps its folder instead.
 void add_former_machines(std::vector<NodePlan>& plans, const std::filesystem::path& fleet_folder);
 
 // The present settings, with the plan's relays. One that has gone to another machine is dropped. One that the inventory
