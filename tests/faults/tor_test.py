@@ -236,6 +236,7 @@ class TorTest(MirrorsTest):
         for place, (settings, environment, words) in enumerate(
             (
                 ("CookieAuthentication 1", {}, "now gets the list"),
+                (f"CookieAuthentication 1\nCookieAuthFile {self.folder}/josé1's\t\\n", {}, "now gets the list"),
                 ("CookieAuthentication 1", {"TOR_CONTROL_COOKIE_AUTH_FILE": str(cookie)}, "cookie is not the one"),
                 (f"HashedControlPassword {hashed}", {"TOR_CONTROL_PASSWD": 'a "b"'}, "now gets the list"),
                 (f"HashedControlPassword {hashed}", {"TOR_CONTROL_PASSWD": "a"}, "refuses AUTHENTICATE"),

@@ -6,9 +6,8 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <iomanip>
+#include <charconv>
 #include <memory>
-#include <sstream>
 
 #include "base/quoted_text.h"
 #include "base/random.h"
@@ -51,11 +50,27 @@ Descriptor dial_tor(const std::string& address) {
   throw Error("cannot connect: {}", std::generic_category().message(errno));
 }
 
-// What follows NAME= in a reply, without its quotes.
+// What follows NAME= in a reply. In quotes it has C's escapes, and octal ones for all that is not ASCII.
 std::string field_of(const std::string& reply, const std::string& name) {
+  const std::size_t at = reply.find(name + "=");
+  if (at == std::string::npos) return "";
+  std::string_view rest = std::string_view(reply).substr(at + name.size() + 1);
+  if (!rest.starts_with('"')) return std::string(rest.substr(0, rest.find_first_of(" \r\n")));
   std::string value;
-  if (const std::size_t at = reply.find(name + "="); at != std::string::npos) {
-    std::istringstream(reply.substr(at + name.size() + 1)) >> std::quoted(value);
+  for (rest.remove_prefix(1); rest.size() > 1 && rest.front() != '"'; rest.remove_prefix(1)) {
+    if (rest.front() != '\\') {
+      value += rest.front();
+      continue;
+    }
+    rest.remove_prefix(1);
+    const std::string_view digits = rest.substr(0, 3);
+    auto byte = static_cast<std::uint8_t>(rest.front());
+    if (const std::size_t letter = std::string_view("nrt").find(rest.front()); letter != std::string_view::npos) {
+      byte = std::string_view("\n\r\t")[letter];
+    } else if (const auto read = std::from_chars(digits.begin(), digits.end(), byte, 8); read.ec == std::errc()) {
+      rest.remove_prefix(read.ptr - digits.begin() - 1);
+    }
+    value += static_cast<char>(byte);
   }
   return value;
 }
