@@ -41,6 +41,7 @@ ATTACKS: dict[str, tuple[Callable[..., Epochs], dict[str, float]]] = {
     "splitters": (refusals.splitters, {}),
     "blackout": (refusals.blackout, {}),
     "pull": (refusals.pull, {}),
+    "withheld-ipv6": (refusals.withheld_ipv6, {}),
     "antipodes": (refusals.antipodes, {}),
     "scatter": (refusals.scatter, {}),
     "ladder": (from_afar.ladder, {}),

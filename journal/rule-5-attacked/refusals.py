@@ -1,7 +1,7 @@
 """Attacks that try to get the honest refused. Each yields who is watched, and who is verified."""
 
 import numpy as np
-from game import Array, Game, World, km, toward, unit
+from game import IPV4, IPV6, Array, Game, World, km, toward, unit
 from ways_in import KM_PER_MS, Epochs
 
 SETTLING_EPOCHS = 5
@@ -261,3 +261,20 @@ def pull(game: Game, each: float = 40, away_km: float = 250, victims: float = 1,
 
     for _ in range(10):
         yield ids, game.play(event)
+
+
+def withheld_ipv6(game: Game, keys: float = 1, victims: float = 0.5, dual_stack: float = 0.5) -> Epochs:
+    """Witnesses in the smallest towns report that IPv6 is silent. Only that address of their victims is counted."""
+    world = game.world
+    honest = np.arange(len(world.relays))
+    crowd = (world.atlas.km[world.relays.at] <= 50) @ world.crowd
+    world.add(world.rng.choice(world.relays.at, int(keys * room_in(world)), p=1 / crowd / (1 / crowd).sum()))
+    r = world.relays
+    r.families[r.colludes | (world.rng.random(len(r)) < dual_stack)] = IPV4 | IPV6
+    ids = honest[(r.families[honest] != IPV4) & (world.rng.random(len(honest)) < victims)]
+    is_victim = world.mask(ids)
+    for _ in range(SETTLING_EPOCHS):
+        game.play()
+    for _ in range(6):
+        verified = game.play(None, lambda a, b: r.colludes[a] & is_victim[b])
+        yield ids, verified & (game.outcomes["vouched"] & IPV6 != 0)
