@@ -2,7 +2,7 @@
 # Usage: install-cross.sh ARCH TRIPLET. Installs the compiler for another processor, and its copy of each library.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-if ! dpkg --print-foreign-architectures | grep -qx "$1"; then
+if ! dpkg --print-foreign-architectures | grep -x "$1" >/dev/null; then
   echo "First run, as root: dpkg --add-architecture $1" >&2
   exit 1
 fi
