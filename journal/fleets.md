@@ -32,6 +32,7 @@ Now an address that has had 4 MB may use only half of the bucket. The test plays
 |---|---|
 | Count all of an address's bytes toward its provider | One heavy address made its whole /16 heavy, and a client there was refused in the fourth hour. Only a light address's bytes count now. |
 | Decide that by the bytes with their headers, and admit by those without | A provider sat just under the limit for ever, and clients were refused in the second hour. |
+| Record an hour's share ahead at each start | Ten crashes in nine minutes shut out every export, with next to nothing sent. Another model's check met that. A run now records no more ahead than it has earned or sent. |
 | Admit an answer if it fits | A stream of small answers leaves no room for a first download. |
 
 By the arithmetic, it now takes five providers with 64 addresses each to empty the bucket once, and 64 to keep it empty.

@@ -91,6 +91,13 @@ TEST_F(MonthlyCapTest, ASlowClockThatIsPutRightGivesNothing) {
   EXPECT_LE(take_all(), kFileBytes);
 }
 
+TEST_F(MonthlyCapTest, ALoopOfCrashesUsesNothingUp) {
+  restart(100 * kCapBytes);
+  for (int start = 0; start < 5000; ++start, time += 10s, restart(100 * kCapBytes))
+    ASSERT_TRUE(ask(newcomer(), kFileBytes));
+  EXPECT_TRUE(cap->admits(newcomer(), 10'000'000));
+}
+
 TEST_F(MonthlyCapTest, CanStillRefuseAfterSeveralRestarts) {
   take_all();
   for (int start = 0; start < 10; ++start) {

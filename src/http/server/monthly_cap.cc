@@ -11,7 +11,8 @@ namespace {
 constexpr std::chrono::days kLongestMonth{31};
 constexpr Milliseconds kMostDebt = std::chrono::days{1};
 constexpr std::chrono::hours kDebtKeptFree{2};  // More than the next, so that it can still refuse after a restart.
-constexpr std::chrono::hours kSavedAhead{1};    // A restart loses up to this much of the allowance.
+constexpr std::chrono::hours kMostSavedAhead{1};
+constexpr Seconds kLeastSavedAhead{5};
 constexpr std::chrono::minutes kSavedAheadOfRefusals{2};  // Or a few restarts would use up what is kept for them.
 constexpr std::size_t kPacketHeaderBytes = 90;            // Ethernet, IPv6 and TCP.
 constexpr std::size_t kPacketPayloadBytes = 1400;
@@ -28,6 +29,7 @@ MonthlyCap::MonthlyCap(std::uint64_t bytes_a_month, const Clock& clock, WallTime
       clock_(clock),
       save_(std::move(save)),
       read_at_(clock.now()),
+      started_at_(read_at_.steady),
       debt_(std::clamp(saved, read_at_.wall, read_at_.wall + kMostDebt) - read_at_.wall),
       saved_(saved == WallTime::max() ? WallTime{} : saved),
       use_(bytes_a_month / Seconds(kLongestMonth).count()),
@@ -44,7 +46,10 @@ bool MonthlyCap::spend(const IpAddress& source, std::size_t bytes) {
   const Duration after = debt() + cost_of(with_headers(bytes));
   if (after > most_debt_for(source, 0)) return false;
   if (const WallTime paid_at = read_at_.wall + std::chrono::ceil<Milliseconds>(after); paid_at > saved_) {
-    const WallTime ahead = paid_at + (after > kMostDebt - kDebtKeptFree ? kSavedAheadOfRefusals : kSavedAhead);
+    // A restart loses what is saved ahead. So that is no more than this run has earned or sent.
+    const Milliseconds most = after > kMostDebt - kDebtKeptFree ? kSavedAheadOfRefusals : kMostSavedAhead;
+    const Milliseconds of_this_run = std::max(read_at_.steady - started_at_, std::chrono::ceil<Milliseconds>(charged_));
+    const WallTime ahead = paid_at + std::clamp<Milliseconds>(of_this_run, kLeastSavedAhead, most);
     if (!save_(ahead)) return false;
     saved_ = ahead;
   }
@@ -68,6 +73,7 @@ MonthlyCap::Duration MonthlyCap::most_debt_for(const IpAddress& source, std::siz
 void MonthlyCap::charge(const IpAddress& source, std::size_t bytes) {
   const RecentUse::Instant now{read_at_.steady.time_since_epoch()};
   debt_ += cost_of(bytes);
+  charged_ = std::min<Duration>(charged_ + cost_of(bytes), kMostSavedAhead);
   // What a heavy source takes harms nobody, so it does not count against its neighbours.
   if (most_debt_for(source, 0) == kMostDebt) {
     providers_use_.add(now, provider_of(source), bytes / RecentUse::kAddressesAProvider);

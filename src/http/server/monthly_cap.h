@@ -41,8 +41,10 @@ class MonthlyCap {
   const Clock& clock_;
   Save save_;
   Now read_at_;
-  Duration debt_;   // As of then.
-  WallTime saved_;  // It never goes back, so a slow clock cannot write off a debt.
+  SteadyTime started_at_;
+  Duration charged_{};  // Since then.
+  Duration debt_;       // As of `read_at_`.
+  WallTime saved_;      // It never goes back, so a slow clock cannot write off a debt.
   RecentUse use_;
   RecentUse providers_use_;  // Divided by the addresses that a provider counts as.
 };
