@@ -5,6 +5,9 @@ namespace {
 
 constexpr int kBookedPercent = 85;  // Of a rate limit. Random times need the rest as slack.
 constexpr int kRoundsInHand = (kProbeRounds - kLeastSamples) / 2;  // The time that the spare rounds take.
+// These go at half of the rate limit at most, since the line also carries the answers to the partners' questions. Only
+// a pair's quickest answer counts, so the later rounds may then fill it.
+constexpr int kSlowRounds = kRoundsInHand;
 constexpr int kRatePerExtraQuestion = 8;
 constexpr Milliseconds kWidestAgreement{1};
 
@@ -102,6 +105,9 @@ void Timetable::book(Turn turn, int asked, FineTime now) {
   if (asked >= kProbeRounds || starts + std::max(kLeastSamplesIfShort - asked, 1) * turn.round > limit) {
     if (asked < kLeastSamplesIfShort) shortest_round_ -= shortest_round_ / pairs_--;
     return;
+  }
+  if (asked < kSlowRounds && starts + (kLeastSamplesIfShort + kSlowRounds - asked + 1) * shortest_round_ <= limit) {
+    turn.round = std::max(turn.round, 2 * shortest_round_);
   }
   turn.round_ends = starts + turn.round;
   turn.due = time_in_round(turn, asked);

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "tests/probe/exchange.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace asker_test {
@@ -294,9 +293,8 @@ TEST(ShortWindow, LeavesALargeNodesLineFreeForSomeOfEachPairsTurns) {
       return time.answered() && time.units <= RoundTrip::of(Milliseconds{31}).units;
     });
   }
-  EXPECT_GE(close, 12);
   EXPECT_LE(exchange.count(kSilent), 1);
-  KNOWN_BUG("short-epochs-fill-a-large-nodes-line", close >= 120 * 86 * 95 / 100);
+  EXPECT_GE(close, 120 * 86 * 95 / 100);
 }
 
 }  // namespace
