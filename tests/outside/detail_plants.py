@@ -4,6 +4,7 @@ Sealed bytes are altered after their signatures have been checked, as if a quoru
 """
 
 import multiprocessing
+import os
 import sys
 from dataclasses import replace
 from pathlib import Path
@@ -95,6 +96,7 @@ PLANTS = {
 
 
 def violations(promise: str | None) -> dict[str, int]:
+    """Each call gets a process, and so its own copy of the record."""
     if promise:
         PLANTS[promise](LOG)
     for check in detail_promises.PROMISES:
@@ -102,7 +104,7 @@ def violations(promise: str | None) -> dict[str, int]:
     return {name: len(LOG.results.violations[name]) for name in PLANTS}
 
 
-with multiprocessing.Pool(2, maxtasksperchild=1) as pool:  # Each gets its own copy of the record.
+with multiprocessing.Pool(len(os.sched_getaffinity(0)), maxtasksperchild=1) as pool:
     before, *after = pool.map(violations, [None, *PLANTS], chunksize=1)
 missed = [name for name, counts in zip(PLANTS, after, strict=True) if counts[name] <= before[name]]
 print(f"The checker caught {len(PLANTS) - len(missed)} of {len(PLANTS)} planted violations.", *missed, sep="\n")

@@ -275,13 +275,14 @@ def move_key(net: Nodes, dice: Random) -> None:
             net.on_each(nodes, Node.start)
 
 
-def start_double(second: Node, first: Node, dice: Random) -> None:
+def start_double(second: Node, firsts: list[Node], dice: Random) -> None:
     """A second machine with the same keys and settings, and no store or a copy. Others cannot dial it."""
+    first = firsts[0]
     shutil.copy(first.config, second.config)
-    second.relays, second.program = [dict(relay) for relay in first.relays], PROGRAM
+    second.relays, second.program = [dict(relay) for each in firsts for relay in each.relays], PROGRAM
     with second.inside():
         run("sysctl", "net.ipv4.ip_nonlocal_bind=1")
-    if dice.random() < 0.5:
+    if dice.random() < 0.5 or len(firsts) > 1:
         second.replace_store()
         second.start(dice.choice(["--recover", "--new"]))
     else:
@@ -294,7 +295,7 @@ def second_machine(net: Nodes, dice: Random, epochs: float | None = None) -> Non
     with losing_tickets(net, dice) as nodes:
         for first in nodes:
             with net.fault("second machine", [first, net.spares[0]]):
-                start_double(net.spares[0], first, dice)
+                start_double(net.spares[0], [first], dice)
                 time.sleep(epochs * net.shape.epoch_s) if epochs else linger(net, dice)
                 net.spares[0].stop()
 
@@ -308,7 +309,7 @@ def tempt_a_fork(net: Nodes, dice: Random) -> None:
         severed(net, dice, doubled + rest[::2], net.spares + rest[1::2]),
     ):
         for second, first in zip(net.spares, doubled, strict=True):
-            start_double(second, first, dice)
+            start_double(second, [first], dice)
         time.sleep(12 * net.shape.epoch_s)
         net.on_each(net.spares, Node.stop)
 

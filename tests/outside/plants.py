@@ -9,6 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import verify
 from checker import check
 from record import Event, Exchange, Record
 
@@ -104,6 +105,26 @@ def serve_an_old_latest_after_a_restart(record: Record) -> None:
     exchange.body = edited(first.body, age_ms=round(exchange.got * 1000) - json.loads(first.body)["closed_at_ms"])
 
 
+def serve_another_table(record: Record) -> None:
+    exchange = answers(record, "/held/statement")[0]
+    record.exchanges.append(replace(exchange, body=exchange.body[:-1] + bytes([exchange.body[-1] ^ 1])))
+
+
+def after_the_last_table(**answer: Any) -> Callable[[Record], None]:
+    """The store answers again, by default with the first table that any served."""
+
+    def plant(record: Record) -> None:
+        first, *_, last = answers(record, "/held/statement")
+        record.exchanges.append(replace(replace(last, sent=last.got + 1, got=last.got + 2, body=first.body), **answer))
+
+    return plant
+
+
+def lose_a_tables_block(record: Record) -> None:
+    epoch = verify.decode(verify.Statement, answers(record, "/held/statement")[0].body).epoch
+    record.exchanges = [each for each in record.exchanges if not each.path.endswith(f"/{epoch}/block")]
+
+
 def hide_an_age(record: Record) -> None:
     exchange = answers(record, "/latest")[-1]
     exchange.body = edited(exchange.body, age_ms=-1000)
@@ -167,6 +188,10 @@ PLANTS: Plants = {
     "Saved: every epoch's block survives": lose_a_block,
     "Refused: a report sent after the cutoff is in no block": merge_late_reports,
     "Latest: a node that returns serves no old one": serve_an_old_latest_after_a_restart,
+    "Identical: a table is that of the epoch's one seal": serve_another_table,
+    "Latest: no table goes back, on any route": after_the_last_table(),
+    "Latest: a store that had a table still serves one": after_the_last_table(status=404, body=b""),
+    "Saved: a table that was served has its block in the end": lose_a_tables_block,
     "Timely: a verdict has its true age": hide_an_age,
     "Tickets: one store a seat and epoch says that it votes": vote_from_two_stores,
     "Tickets: no alarm without another machine": raise_a_false_alarm,

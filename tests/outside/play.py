@@ -14,6 +14,7 @@ def main(name: str, seed: int, folder: Path) -> None:
     steps, shape = PLAYS[name]
     released = os.environ.get("RELEASED_PROGRAMS")
     os.chdir(folder)
+    began = time.time()
     net = Nodes(folder, shape, seed, Path(released) / "driftway-audit" if released else None)
     net.calm.set()
     clients = Clients(net)
@@ -28,6 +29,7 @@ def main(name: str, seed: int, folder: Path) -> None:
     clients.finish()
     net.on_each(net.nodes, Node.stop)
     net.record.save(folder)
+    print(f"It took {time.time() - began:.0f} s.")
     net.doCleanups()
 
 

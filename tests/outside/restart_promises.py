@@ -37,6 +37,9 @@ def gate(log: Sealed) -> None:
             furthest = max((status["epoch"] for at, status in statuses if at < apart.start), default=0)
             # Polls come late, so the epoch may have opened a little before any showed it.
             at_the_cut = sum(at < apart.details["since"] + 1 for at in log.first_seen.values())
+            last = log.blocks.get(log.before(at_the_cut))
+            if last and 2 * len(keys) >= last.header.relays and len(last.reports) < 0.7 * last.header.relays:
+                continue  # Some of those who were away already are excused.
             if log.rules.get(at_the_cut + 1, log.rules.get(at_the_cut, 0)) >= 5:
                 holds = len(log.line_to(furthest) - log.line_to(at_the_cut) - log.restarts.keys()) <= 1
                 story = f"{side} went from {at_the_cut} to {furthest}"
@@ -95,6 +98,12 @@ def recovery(log: Sealed) -> None:
     for note in record.noted("seen through"):
         holds = note.details["is_through"] and note.details["commands"] <= 1
         expect("Restart: after the faults, one command is enough", holds, str(note))
+    for note in record.noted("borne"):
+        expect("Recovery: a whole committee goes on with no command", note.details["has_gone_on"], str(note))
+    for note in record.noted("doubled"):
+        orphan = log.blocks.get(note.details["epoch"]) if note.details["epoch"] in log.orphans else None
+        holds = orphan and len(orphan.nonces) >= note.details["relays"]
+        expect("Record: the scenario hit its moment", holds, "no orphan names the doubles' tickets")
     for note in record.noted("unlisted"):
         expect("Restart: unlisting the dead brings the pledges back to 80%", note.details["has_slack"], str(note))
     for note in record.noted("restart"):

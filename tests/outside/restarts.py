@@ -19,6 +19,7 @@ STEPS = ("stalled", "proposed", "some endorse", "most endorse", "all endorse", "
 MOST_COMMANDS = 3
 
 Blow = Callable[[Nodes, Random, list[Node]], None]  # It strikes some of those nodes, and starts them again.
+CutOff = Callable[[Nodes, Random, contextlib.ExitStack], list[Node]]  # The committee's nodes, until the stack closes.
 
 
 def restart_of(node: Node) -> dict[str, Any]:
@@ -187,12 +188,16 @@ def steps_of(net: Nodes, dice: Random, procedure: Callable[[Nodes, Random], Iter
     yield "long after"
 
 
-def return_at(net: Nodes, dice: Random, healing: str, blows: list[Blow]) -> None:
+def cut_off_at_random(net: Nodes, dice: Random, cut: contextlib.ExitStack) -> list[Node]:
+    return cut_off_committee(net, dice, cut, leaves_orphan=dice.random() < 0.8)
+
+
+def return_at(net: Nodes, dice: Random, healing: str, blows: list[Blow], cut_off: CutOff = cut_off_at_random) -> None:
     """The committee is cut off, and returns at that step. Blows fall at every step, and one takes a disk."""
     net.on_each(net.hosts, m.back_up)
     procedure = by_operators if "endorse" in healing or dice.random() < 0.3 else by_maintainers
     with net.fault("restart", [], returns=healing, by=procedure.__name__), contextlib.ExitStack() as cut:
-        cut_off_committee(net, dice, cut, leaves_orphan=dice.random() < 0.8)
+        cut_off(net, dice, cut)
         restored_at = dice.choice(STEPS[: STEPS.index(healing) + 1]) if blows else None
         has_healed = False
         for step in steps_of(net, dice, procedure):
@@ -210,8 +215,9 @@ def return_at(net: Nodes, dice: Random, healing: str, blows: list[Blow]) -> None
         see_it_through(net)
 
 
-def forget_endorsements(net: Nodes, dice: Random) -> None:
+def forget_endorsements(net: Nodes) -> Iterator[None]:
     """All endorsers go back to backups from before, and meet the old committee. If they pledged, it would go on."""
+    dice = net.dice
     with net.fault("restart", [], returns="to restored disks"), contextlib.ExitStack() as cut:
         old = cut_off_committee(net, dice, cut, leaves_orphan=True)
         endorsers, informed = [node for node in net.hosts if node not in old], [net.archive, net.follower]
@@ -224,13 +230,11 @@ def forget_endorsements(net: Nodes, dice: Random) -> None:
             cut.close()
             time.sleep(4 * net.shape.epoch_s)
         see_it_through(net)
+    yield
 
 
 def with_returns(blows: list[Blow]) -> Callable[[Nodes], Iterator[None]]:
     def steps(net: Nodes) -> Iterator[None]:
-        if not blows:
-            forget_endorsements(net, net.dice)
-            yield
         for healing in reversed(STEPS):
             return_at(net, net.dice, healing, blows)
             yield

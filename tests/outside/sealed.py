@@ -93,7 +93,7 @@ class Sealed:
 
     def may_follow(self, earlier: int, later: int) -> bool:
         """As a node's newest verdict, which goes back only from an orphan's, and by that one alone."""
-        if earlier in self.orphans:
+        if self.is_skipped(earlier) and earlier not in self.line:
             earlier = max(self.verdicts.keys() & self.line_to(self.before(earlier)), default=0)
         return later >= earlier
 
