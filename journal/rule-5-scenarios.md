@@ -3,7 +3,7 @@
 Version 5 must reopen no attack that version 4 closed, and should end its open bugs. So the scenarios of both moved to `tests/attacks`, where each is compiled once for each version, with the same bounds.
 **With weights `4961ebd7`, version 5 misses that aim.** It fails 100 of 318 scenarios, and 85 of those fail a check that version 4 passes.
 
-[The refit](rule-5-refit.md#results) has today's counts. The tables here are of those first weights.
+[A later fit](rule-5-doubt.md#results) has today's counts. The tables here are of those first weights.
 
 Three things qualify these figures.
 

@@ -119,7 +119,8 @@ std::unique_ptr<Lesson> lesson_of(std::uint64_t seed, const Syllabus& syllabus) 
   if (random.below(100) < 72) {
     wide::Case which{.seed = seed, .most_epochs = kMostEpochs, .mesh = syllabus.mesh};
     if (syllabus.most_relays < 9000)
-      which.relays = random.below(3) == 0 ? 16 + smaller * square(random.below(100)) / 40000 : smaller;
+      which.relays =
+          random.below(3) == 0 ? 16 + smaller * square(static_cast<int>(random.below(100))) / 40000 : smaller;
     if (syllabus.most_relays < 9000 && random.below(14) == 0) {
       which.relays = 300 + random.below(900);
       which.least_epochs = kMostEpochs + random.below(kLongestLesson - kMostEpochs + 1);

@@ -6,6 +6,8 @@
 
 namespace driftway::rule5 {
 
+inline constexpr std::int16_t kPlacingBearing = 150;  // Of one relay, as in bearings.h.
+
 // How a relay stands with its town.
 struct Footing {
   Ticks line = 0;          // The least by which any of its pairs is slower than the fastest curve.
@@ -21,7 +23,9 @@ struct Footing {
 
   bool has_good_line() const { return line <= 5 * kMs; }  // With a slower one it could find everybody far.
   bool is_apart() const { return estranged && gap >= std::max(11 * kMs, line); }  // No slow line explains its times.
-  bool is_placed() const { return estranged && own_bearing >= 150; }  // Other towns find it there, if its own does not.
+  bool is_placed() const {
+    return estranged && own_bearing >= kPlacingBearing;
+  }  // Other towns find it there, if its own does not.
   bool in_doubt() const { return estranged || in_split_town; }
   bool is_contested() const { return ((dissents || is_apart()) && quick_percent == 0) || in_split_town; }
 };

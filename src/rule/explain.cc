@@ -132,7 +132,7 @@ class Transcript {
   }
 
   Mute cause_of_silence(std::uint32_t relay, const Timing& timing) const {
-    if (timing.km > kVouchingKm) return Mute::kTooFar;
+    if (timing.km > (evidence_.record(relay).anchor ? kVouchingKm : kFalseKm / kFirstCarriage)) return Mute::kTooFar;
     if (!evidence_.record(timing.partner).witness) return Mute::kNoWitness;
     if (!evidence_.may_speak(timing.partner)) return Mute::kBarred;
     const bool is_too_near = admission_.footing(relay).in_split_town && timing.km <= kNextTownKm;

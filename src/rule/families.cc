@@ -8,6 +8,7 @@ namespace driftway::rule5 {
 namespace {
 
 constexpr Families kBoth = kIpv4 | kIpv6;
+constexpr int kObjection = 4;  // In witnesses who are quick with the address.
 
 // Its silent partners are then no news. Its neighbours have no say, since they may be the ones whom it would catch.
 bool has_broken_ipv6(const Evidence& evidence, std::uint32_t relay) {
@@ -27,10 +28,7 @@ class SecondAddresses {
         broken_(map_indices(evidence.size(),
                             [&](std::uint32_t relay) -> std::uint8_t { return has_broken_ipv6(evidence, relay); })) {}
 
-  bool is_near(std::uint32_t relay) const {
-    return is_heard(relay, {-1, kFarthest.value}) && is_heard(relay, kNear) && is_quick_in_town(relay) &&
-           !shuns_one_side(relay);
-  }
+  bool is_near(std::uint32_t relay) const { return is_heard(relay) && (!is_disputed(relay) || is_placed(relay)); }
 
  private:
   bool has_tried(const Timing& timing) const {
@@ -38,43 +36,37 @@ class SecondAddresses {
            broken_[timing.partner] == 0;
   }
 
-  bool is_heard(std::uint32_t relay, Belt belt) const {
+  bool is_heard(std::uint32_t relay) const {
     int lead = 0;
-    for (const Timing timing : evidence_.timings_of(relay, belt))
+    for (const Timing timing : evidence_.timings_of(relay))
       lead += !has_tried(timing) ? 0 : timing.theirs.is_ipv4_only() ? -1 : 1;
     return lead > 0;
   }
 
-  // A slow answer counts as none, unless the witness's own line could be the cause.
-  bool is_quick_in_town(std::uint32_t relay) const {
+  // Friends can be most of its town, so a few witnesses suffice. A neighbour with a good line also objects to a slow
+  // time.
+  bool is_disputed(std::uint32_t relay) const {
     int lead = 0;
-    for (const Timing timing : evidence_.timings_of(relay, {-1, kNextTownKm})) {
+    for (const Timing timing : evidence_.timings_of(relay, kNear)) {
       if (!has_tried(timing) || !proof_.is_believed(timing.partner)) continue;
       const bool is_quick = evidence_.is_quick(timing.km, timing.theirs);
-      if (is_quick || proof_.footing(timing.partner).has_good_line())
-        lead += is_quick && !timing.theirs.is_ipv4_only() ? 1 : -1;
+      const bool can_tell = timing.km <= kNextTownKm && proof_.footing(timing.partner).has_good_line();
+      lead += timing.theirs.is_ipv4_only() || (can_tell && !is_quick) ? kObjection : is_quick ? -1 : 0;
     }
-    return lead >= 0;
+    return lead > 0;
   }
 
-  // Whether it is silent to most of the other towns' witnesses who could tell it from some far place.
-  bool shuns_one_side(std::uint32_t relay) const {
+  // As in bearings.h, by those who tried IPv6.
+  bool is_placed(std::uint32_t relay) const {
     const std::vector<Point>& centres = evidence_.draw.towns.centres;
-    const auto timings = evidence_.timings_of(relay, {kNextTownKm, scoring::kRegion.value - 1});
-    const auto is_silent = [&](const Timing& timing) { return has_tried(timing) && timing.theirs.is_ipv4_only(); };
-    if (std::ranges::none_of(timings, is_silent)) return false;
-    scoring::Tally silent(evidence_.rivals);
-    scoring::Tally answered(evidence_.rivals);
-    for (const Timing timing : timings) {
+    scoring::Tally tally(evidence_.rivals);
+    for (const Timing timing : evidence_.timings_of(relay, {kNextTownKm, scoring::kRegion.value - 1})) {
       if (!has_tried(timing) || !proof_.is_believed(timing.partner)) continue;
       const Point& there = centres[evidence_.town_of(timing.partner)];
-      (is_silent(timing) ? silent : answered)
-          .add(scoring::Offset::between(centres[evidence_.town_of(relay)], there, {timing.km}), 0,
-               scoring::Rivals::kFullVoice);
+      tally.add(scoring::Offset::between(centres[evidence_.town_of(relay)], there, {timing.km}),
+                timing.theirs.is_ipv4_only() ? RoundTrip::kNoAnswer : timing.theirs.units, scoring::Rivals::kFullVoice);
     }
-    return std::ranges::any_of(scoring::kFarRivals, [&](scoring::Tally::Rival rival) {
-      return silent.weight(rival) > answered.weight(rival) + scoring::Tally::kOneWitness;
-    });
+    return tally.proof() >= kPlacingBearing;
   }
 
   const Evidence& evidence_;

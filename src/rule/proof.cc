@@ -12,7 +12,6 @@ constexpr std::int32_t kTellingKm = 300;    // From farther off, a usual route i
 constexpr std::int32_t kDirectKm = 200;     // Beyond it, honest towns often have only a roundabout route.
 constexpr Ticks kLeeway = 5 * kMs / 2;      // Between a town's best route to a relay and its usual one.
 constexpr std::int32_t kFirstLineKm = 400;  // The line that other towns allow a newcomer, as a reach.
-constexpr std::int32_t kFirstCarriage = 3;  // So a witness gives no first proof from over 333 km.
 constexpr Ticks kSlowestLine = 30 * kMs;
 
 // What a witness who agrees counts, where one who does not counts -1. So a first proof takes a third of them, and a

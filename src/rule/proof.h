@@ -5,7 +5,7 @@
 //    where its anchor shows a machine that near. Each new anchor covers both cases, so a chain of lies gains nothing.
 //    The witnesses around it must also come close to agreeing, which can only take a proof away.
 // 2. A witness that is estranged, or in a split town, proves nobody until it is *cleared*: proved by one who is
-//    neither. dissent.h says who is estranged, and which towns are split.
+//    neither, or if it is estranged, placed by other towns. dissent.h says who is estranged, and which towns are split.
 // 3. Only a quick answer proves. Silence ends no doubt, and nothing here ends with time but a proof.
 #pragma once
 
@@ -15,6 +15,8 @@ namespace driftway::rule5 {
 
 // A newcomer's first proof must put it so near, since many real routes beat the fastest curve.
 inline constexpr std::int32_t kFirstProofKm = 800;
+// For that proof, the distance to its witness counts so many times against the witness's anchor.
+inline constexpr std::int32_t kFirstCarriage = 3;
 
 // In epochs.
 inline constexpr std::uint8_t kProofLife = 6;  // With the proof's own. It bridges a home line's slow evening.

@@ -55,8 +55,6 @@ const bool kMistakesAddressFamilies = known_bug("version-5-mistakes-address-fami
     {"ADualStackTown.HasNotMovedWhenASlowerIpv6Returns", 1},
     {"ADualStackTown.KeepsAMachineThatLosesIpv6BesideTwoWithNothingElse", 1},
     {"SecondAddress.IsNotVouchedForByFriendsWhileTheHonestAreDown", 2},
-    {"SecondAddress.ThatItsJuryPlacesIsNotWithheldOnItsTownsWord", 1},
-    {"Vouching.HeedsWitnessesWhomOnlyColludersLeaveUnanswered", 1},
     {"Vouching.LeavesOutASecondAddressThatIsFarAway", 1},
 });
 

@@ -1,0 +1,83 @@
+# Doubt only a party that shows no machine nearby, and fit again from nothing
+
+## The problem
+
+[After its refit](rule-5-refit.md), version 5 had slack in the false claims that it accepted, and none in the honest that it verified. It let single cases through whole, and its weights came from eleven runs behind changing proofs.
+These are the honest that weights `2d0c56ca` lost, in % and by cause, in each case's worst epoch:
+
+| Cause | `usual` | Wild worlds | 1,000 relays | `lab/wide` |
+|---|---|---|---|---|
+| No witness within 300 km | 0.1 | 0.1 | 1.6 | 1.2 |
+| No quick answer | 1.5 | 2.9 | 2.1 | 4.2 |
+| Its town was split | 1.6 | 1.1 | 1.3 | 2.3 |
+| It was estranged, or too few agreed | 1.0 | 2.2 | 0.6 | 1.3 |
+| The network | 0.1 | 0.4 | 0.2 | 1.5 |
+
+So doubt cost more than slow lines did, and the network next to nothing. Most split towns had no liar, and one provider that peered badly. Models made and measured all of this.
+
+## Results
+
+[accuracy.md](../docs/accuracy.md) has the figures.
+
+## The proof: each option
+
+Unless it says otherwise, a figure is the honest who are proved, with every witness believed: in `usual` on seeds 100 and 101, and then in wild worlds on seed 200. [causes.cc](rule-5-doubt/causes.cc) sorts the losses.
+
+**Slow lines stay lost.** These are the points gained at a launch by admitting more, and the liars of `usual` that the proof would then also admit, though none of them adapted.
+
+| Admit | `usual` | Wild | 1,000 relays | Liars |
+|---|---|---|---|---|
+| A bound of 1,100 km | 0.5 | 0.9 | 0.7 | 1.4 |
+| A bound of 1,250 km | 0.9 | 1.6 | 1.3 | 3.9 |
+| A bound of 1,500 km | 1.2 | 2.3 | 2.0 | 10.0 |
+| Several witnesses within 970 km who together rule out 16 directions | 0.05 | 0.05 | 0.4 | 0.3 |
+
+A host just over 1,000 km off copies a line of 17 to 24 ms exactly, so no network could refuse it within a wider bound. We expected more of the directions, which two far hosts would also defeat.
+
+**Doubt.** Each row adds to the one before.
+
+| Change | Proved | Liars proved in `usual` |
+|---|---|---|
+| None | 95.7, 94.0 | 20.5 |
+| One witness renews a proof, where it took a fifth | 96.0, 95.1 | 21.7 |
+| A few dissenters count only if none of the main party is quick with them | 96.5, 95.1 | 22.2 |
+| A tenth of other towns' vote clears a witness, or the main party of a halved town | 97.1, 95.4 | 24.4 |
+| 3% of that vote do | 97.3, 95.5 | 25.0 |
+
+A quick pair between the two parties shows a real machine near the claim, so the second change keeps the proof's promise against liars who have none. It leaves escorted floods to the network.
+With no rule for a few dissenters at all it was 97.4 and 96.1, and 31.5% of the liars. We kept that rule, since an earlier fit could not do its work.
+
+We ship a twentieth for tight anchors only, 15% for estranged witnesses only, and a tenth for a main party that is placed nearly as well as the rest. That gives about 96.9 and 95.6.
+
+| Tried, and not kept | Why |
+|---|---|
+| A dissenter counts only if it is 9 ms later toward its town than toward the quickest tenth of other towns | It gained 0.2 in calm wide worlds, and let founders take a second of eight watched towns. |
+| A dissenter counts despite a quick pair, if most of the main party is 35 ms off | It is meant for escorted floods, and cost 0.2, 0.2 and 1.1 in calm wide worlds. On the anchors' routes the network refused such floods of seven towns in eight. |
+
+**What a tester broke meanwhile.** [Its record](rule-5-attacked.md) has the attacks.
+
+| Attack | Before | Mend | After, with the same weights |
+|---|---|---|---|
+| Small lies as stepping stones, to a claim 800 km from any machine | 97% accepted | No report beats the curve in an anchor. A first proof counts its distance three times, and an anchor a step twice. | 0 |
+| Two or three keys in each American town stall | 78% verified | Only halved towns lose their vote. | 96% |
+| A first proof from 500 km, then one friend renews it from 1,010 | 18% accepted, with a twentieth for all | A wide anchor still needs a fifth. | Not measured alone |
+| A far IPv6 address that is silent to whoever could catch it | 28% offered | If a fifth of the near object, other towns must place it. | 9.5%, with later weights |
+
+For IPv6 we first refused an address that was silent toward one side of its claim. That gave 4% on one seed and 26% on the next, since friends in a small town outvoted its honest.
+A chain of steps of 40 km still gets 640 km from its machine in a toy world.
+
+## The fit
+
+It is one run of `python3 -m lab.train`, from nothing.
+
+The lessons gained worlds of up to 100 epochs, providers that reach most others by a detour, lucky hosts, liars on several hosts who pose as direct routes, slandered newcomers, networks in which many have only IPv6, and studies with missing relays or pairs.
+The network has four more facts: how much of the main party is quick with a relay, the other party's vote, its town's dissenters, and its anchor's width.
+
+Going on from the old weights lost. These are 420 lessons that no fit had met, of up to 3,000 relays:
+
+| Weights | Relays learned from, in millions | Loss | Lessons that accept over 10% |
+|---|---|---|---|
+| `2d0c56ca`, fitted on behind the new proof | 100 more | 0.32 | 5.2% |
+| The same | 280 more, with the rate still high | 0.36 | 5.5% |
+| From nothing, at step 11,000 of 20,000 | 650 | 0.25 | 3.6% |
+
