@@ -155,7 +155,7 @@ def urls_of(relay: str) -> list[str]:
     ]
     local += [f"/v1/epochs/1/{route}" for route in ("verdict.json", f"explanation?relay={relay}")]
     local += [f"/v1/epochs/held/{route}" for route in (f"partners?relay={relay}", f"reports/0?hash={0:064}")]
-    local += [f"/v1/epochs/held/explanation?relay={relay}"]  # Last, so that it is held while the node judges.
+    local += [f"/v1/epochs/held/explanation?relay={relay}"]  # Last, so that it is held until the node judges.
     return [PUBLIC + route for route in public] + [LOCAL + route for route in local]
 
 
@@ -172,7 +172,8 @@ def measure_epochs(node: Node, epochs: int) -> None:
 
 def measure_routes(node: Node) -> None:
     peaks = []
-    for url in urls_of(Path("directory.csv").read_text().splitlines()[1].split(",")[0]):
+    relay = Path("directory.csv").read_text().splitlines()[1].split(",")[0]
+    for url in urls_of(relay):
         seconds = node.seconds_until_served(url)
         peaks.append(node.take_peak_megabytes())
         print(f"  {url[len(PUBLIC) :][:44]:44} {seconds:6.2f} s {peaks[-1]:5.0f} MB", flush=True)
@@ -182,6 +183,9 @@ def measure_routes(node: Node) -> None:
     node.await_seal(last)
     node.seconds_until(lambda: is_served(f"{LOCAL}/v1/epochs/{last}/alarms.csv", while_=(404,)))
     show("peak memory, every route used", max(*peaks, node.take_peak_megabytes()), "MB")
+    # Epochs are so short here that the one above may have waited for the node's own judging.
+    node.seconds_until_served(f"{LOCAL}/v1/epochs/1/partners?relay={relay}")
+    show("first explanation, on an idle node", node.seconds_until_served(urls_of(relay)[-1]), "s")
 
 
 def measure_disk(epochs: int) -> None:

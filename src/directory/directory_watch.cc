@@ -1,6 +1,7 @@
 #include "directory/directory_watch.h"
 
 #include <sys/stat.h>
+#include <ranges>
 
 #include "directory/restart_notice.h"
 #include "files/csv_records.h"
@@ -36,7 +37,8 @@ bool has_every_row_of(const Directory& old, const Directory& fresh) {
 
 // A cut takes the last rows. So a relay that is missing was banned only if the file marks its end. If its writer has
 // never done that, it must go on to the old last row, in the old order.
-bool may_have_lost_rows(const std::vector<std::string>& old_order, EmptyLines before, const DirectoryCopy& fresh) {
+bool may_have_lost_rows(std::span<const std::string* const> old_ids, EmptyLines before, const DirectoryCopy& fresh) {
+  const auto old_order = old_ids | std::views::transform([](const std::string* id) -> auto& { return *id; });
   const auto is_kept = [&](const std::string& id) { return fresh.directory.by_id.contains(id); };
   if (std::ranges::all_of(old_order, is_kept)) return false;
   if (fresh.empty_lines == EmptyLines::kOnlyAtEnd && before != EmptyLines::kAmongRows) return false;
@@ -46,6 +48,12 @@ bool may_have_lost_rows(const std::vector<std::string>& old_order, EmptyLines be
     if (is_kept(id)) place = std::find(place, fresh.order.end(), id);
   }
   return place == fresh.order.end() || !is_kept(old_order.back());
+}
+
+std::vector<const std::string*> found_in(const Directory& directory, std::span<const std::string> ids) {
+  std::vector<const std::string*> found;
+  for (const std::string& id : ids) found.push_back(&directory.by_id.find(id)->first);
+  return found;
 }
 
 }  // namespace
@@ -85,7 +93,7 @@ void DirectoryWatch::take_spare() {
     DirectoryCopy copy = parse_directory(text, feed_.spare.string(), feed_.trust);
     directory_ = std::make_shared<const Directory>(std::move(copy.directory));
     edition_ = copy.edition;
-    order_ = std::move(copy.order);
+    order_ = found_in(*directory_, copy.order);
     empty_lines_ = copy.empty_lines;
     ended_its_line_ = ends_its_line(text);
     kept_text_ = hash_bytes("directory text", bytes_of(text));
@@ -120,11 +128,11 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
   }
   if (fresh.empty_lines != EmptyLines::kNone || empty_lines_ == EmptyLines::kAmongRows)
     empty_lines_ = fresh.empty_lines;
-  order_ = std::move(fresh.order);
   ended_its_line_ |= ends_its_line(text);
   if (!directory_ || fresh.directory != *directory_) {
     directory_ = std::make_shared<const Directory>(std::move(fresh.directory));
   }
+  order_ = found_in(*directory_, fresh.order);
   edition_ = fresh.edition;
   kept_start_.clear();
   kept_text_ = {};

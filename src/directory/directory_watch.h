@@ -67,11 +67,11 @@ class DirectoryWatch {
   std::optional<SteadyTime> download_due_;
   SteadyTime answered_at_;  // Or else the start.
   bool has_ever_answered_ = false;
-  std::vector<std::string> order_;  // Of the rows, if the copy in use is plain.
-  EmptyLines empty_lines_{};        // Of the copy in use. One at the end is expected from then on.
-  bool ended_its_line_ = false;     // Some good copy did, so its writer does.
-  std::string kept_start_;          // The signed line of the copy in use, once that is in the spare too.
-  Digest kept_text_;                // Likewise, the hash of all of it.
+  std::vector<const std::string*> order_;  // Of the ids in `directory_`, if the copy in use is plain.
+  EmptyLines empty_lines_{};               // Of the copy in use. One at the end is expected from then on.
+  bool ended_its_line_ = false;            // Some good copy did, so its writer does.
+  std::string kept_start_;                 // The signed line of the copy in use, once that is in the spare too.
+  Digest kept_text_;                       // Likewise, the hash of all of it.
   std::shared_ptr<const Directory> directory_;
   std::optional<Edition> edition_;
   std::string problem_;

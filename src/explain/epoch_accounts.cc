@@ -22,10 +22,10 @@ EpochAccounts::EpochAccounts(std::unique_ptr<Context> context, Body body, Verdic
     std::ranges::set_difference(taken->roster, roster, std::back_inserter(admitted_), {}, &Relay::id, &Relay::id);
   }
   const Explain& explain = explain_again ? explain_again : context->rules->explain;
-  const std::vector<Auditee> subjects = context->subjects();
+  std::vector<Auditee> subjects = context->subjects();
   draw_ = std::move(context->draw);
   context.reset();
-  explainer_ = explain(network_->genesis.audit, subjects, draw_, measurements_, epoch());
+  explainer_ = explain(network_->genesis.audit, std::move(subjects), draw_, measurements_, epoch());
   if (rules_ > RuleVersion{4}) draw_ = {draw_.schedule};  // The rule has the rest in a form of its own.
 }
 

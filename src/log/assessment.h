@@ -21,7 +21,8 @@ struct Auditee {
   bool is_unlisted = false;
 };
 
-using Explain = std::function<Explainer(const AuditParameters& parameters, std::span<const Auditee> auditees,
+// It takes the auditees, so that it can free them before its peak.
+using Explain = std::function<Explainer(const AuditParameters& parameters, std::vector<Auditee> auditees,
                                         const Draw& draw, const Measurements& measurements, Epoch epoch)>;
 
 // Each list is by relay, and counts only if the epoch is complete.

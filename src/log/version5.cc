@@ -60,9 +60,9 @@ Draw in_common_form(rule5::Draw drawn) {
 }
 
 Explain explain_by(const rule5::Weights& weights, std::shared_ptr<const rule5::Notes> notes) {
-  return [&weights, notes = std::move(notes)](const AuditParameters& parameters, std::span<const Auditee> auditees,
+  return [&weights, notes = std::move(notes)](const AuditParameters& parameters, std::vector<Auditee> auditees,
                                               const Draw& drawn, const Measurements& measurements, Epoch epoch) {
-    std::vector<rule5::Subject> subjects = rule5::subjects_of(auditees);
+    std::vector<rule5::Subject> subjects = rule5::subjects_of(std::exchange(auditees, {}));
     rule5::Draw own = rule5::draw_of(drawn, subjects);
     return rule5::explain(parameters.model, weights, std::move(subjects), std::move(own), measurements, epoch,
                           notes.get());

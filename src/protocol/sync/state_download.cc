@@ -35,6 +35,12 @@ void StateDownload::ask(LinkId link, std::uint32_t pages) {
 
 void StateDownload::ask_for_help(std::vector<LinkId> others) {
   if (!checked_ || checked_->held().size() <= 2 * kPagesLeftToTheChosen) return;
+  for (auto& [link, helper] : helpers_) {
+    const bool is_of_use = helper.page > checked_->next_page() && std::ranges::count(others, link) != 0;
+    if (!helper.ask_again_at || !is_of_use || !outbox_.due(*helper.ask_again_at)) continue;
+    helper.ask_again_at.reset();
+    outbox_.send(link, GetState{epoch_.value(), helper.page});
+  }
   std::erase_if(others, [this](LinkId link) { return awaited_.contains(link) || helpers_.contains(link); });
   if (!others.empty() && helpers_.size() < kMostStateHelpers) ask_helper(others[outbox_.random.below(others.size())]);
 }
@@ -43,13 +49,14 @@ void StateDownload::ask_helper(LinkId link) {
   const auto end = static_cast<std::uint32_t>(checked_->held().size()) - pages_left_to_helpers_;
   if (end <= checked_->next_page() + kPagesLeftToTheChosen) return;
   ++pages_left_to_helpers_;
-  outbox_.send(link, GetState{epoch_.value(), helpers_[link] = end - 1});
+  helpers_[link] = {end - 1};
+  outbox_.send(link, GetState{epoch_.value(), end - 1});
 }
 
 // The next page is left to the chosen peer, since only its answer brings the next request.
 bool StateDownload::take_from_helper(LinkId link, const StatePage& page) {
   const auto helper = helpers_.find(link);
-  if (helper == helpers_.end() || page.epoch != epoch_ || page.page != helper->second) return false;
+  if (helper == helpers_.end() || page.epoch != epoch_ || page.page != helper->second.page) return false;
   if (page.page <= checked_->next_page()) return false;
   if (checked_->add(page.page, page.bytes) == StatePages::Result::kMore) ask_helper(link);
   return true;
@@ -63,8 +70,12 @@ bool StateDownload::on_message(LinkId link, const Message& message) {
         link, StatePage{page->epoch, page->page - StatePage::kPacked, apply_patch(page->bytes, {}, kPageBytes)});
   }
   if (page != nullptr && take_from_helper(link, *page)) return false;
+  const auto* refusal = std::get_if<Unavailable>(&message);
+  const bool is_refused = refusal != nullptr && refusal->epoch == epoch_;
+  if (is_refused && helpers_.contains(link))
+    helpers_[link].ask_again_at = outbox_.now.steady + outbox_.timeouts.request;
   if (!awaited_.contains(link)) return false;
-  if (const auto* refusal = std::get_if<Unavailable>(&message); refusal != nullptr && refusal->epoch == epoch_) {
+  if (is_refused) {
     awaited_.erase(link);
     request_.give_up_on(link);
   }

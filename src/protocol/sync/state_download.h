@@ -36,6 +36,11 @@ class StateDownload {
     std::uint32_t next_page = 0;  // The first that it has not been asked for.
   };
 
+  struct Helper {
+    std::uint32_t page = 0;                  // That it was last asked for.
+    std::optional<SteadyTime> ask_again_at;  // If it refused: to read a large state uses up an allowance.
+  };
+
   void ask(LinkId link, std::uint32_t pages = 1);
   std::uint32_t next_page(LinkId link) const { return checked_ ? checked_->next_page() : pages_.request(link).page; }
 
@@ -52,7 +57,7 @@ class StateDownload {
   std::optional<Epoch> epoch_;
   std::size_t usual_bytes_ = 0;
   std::map<LinkId, Awaited> awaited_;
-  std::map<LinkId, std::uint32_t> helpers_;  // With the page that each was last asked for.
+  std::map<LinkId, Helper> helpers_;
   std::uint32_t pages_left_to_helpers_ = 0;
 };
 

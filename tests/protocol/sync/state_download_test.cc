@@ -102,6 +102,11 @@ TEST(StateDownload, HelpersShareALargeStateAndNoneCanHoldItUp) {
       const auto message = decode<Message>(*send.message);
       const auto* get = std::get_if<GetState>(&message);
       if (get == nullptr || (++asked[send.link], send.link == links[3])) continue;
+      if (send.link == links[1] && asked[send.link] == 1) {  // It is busy at first.
+        download.on_message(send.link, Unavailable{});
+        outbox.now.steady += outbox.timeouts.request;
+        continue;
+      }
       const std::uint32_t number = get->page == GetState::kIndexAndFirstPage ? 0 : get->page;
       StatePage page{{}, number, page_of(state, number)};
       if (send.link == links[2]) page.bytes.back() ^= 1;
@@ -117,7 +122,7 @@ TEST(StateDownload, HelpersShareALargeStateAndNoneCanHoldItUp) {
   EXPECT_TRUE(is_whole && download.bytes() == state);
   EXPECT_GE(asked[links[1]], kPages / 4);
   EXPECT_EQ(asked[links[2]], 1);
-  EXPECT_LE(asked[links[0]] + asked[links[1]], kPages + 3);
+  EXPECT_LE(asked[links[0]] + asked[links[1]], kPages + 4);
 }
 
 TEST(StateDownload, ALiarHoldsItForOneRequest) { EXPECT_LE(time_lost_to(5, true), 5 * Seconds{2}); }
