@@ -84,13 +84,13 @@ Evidence::Row Evidence::lay_out(std::uint32_t relay, std::span<const Point> poin
 }
 
 // A relay meets only those who share an address family with it. With IPv6 alone it could so keep out of the sight of
-// all but its friends. So a third of the witnesses around it who have IPv4 must be there to time it over IPv6.
+// all but its friends. So a quarter of the witnesses around it with IPv4 must be there to time it over IPv6.
 void Evidence::bar_rare_families() {
   std::vector<std::int64_t> leads(draw.towns.size());
   for (std::uint32_t relay = 0; relay < size(); ++relay) {
     const Families families = subjects[relay].families;
     if (counts_as_witness(relay) && families != kIpv6)
-      leads[town_of(relay)] += families != kIpv4 && may_speak(relay) ? 2 : -1;
+      leads[town_of(relay)] += families != kIpv4 && may_speak(relay) ? 3 : -1;
   }
   const std::int64_t around = chord_squared(Kilometres{2 * kNextTownKm});
   std::vector<std::optional<bool>> is_rare(draw.towns.size());
