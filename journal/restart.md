@@ -157,6 +157,8 @@ A record's first epoch still needs both sets.
 The excused are known two epochs after a restart, so until then every relay pledges as the epoch opens. A survivor is then needed from its endorsement until the first verdict, where it was for 25 epochs.
 The price is one case. Two fifths are away, the log goes on, and then they return just as two other fifths die. A tenth is then barred, so half can endorse, where 60% could.
 
+Seeds 61 to 160 of `simulate --restarts` pass with all this, with 111 restarts. If the excused endorse, seed 41 fails.
+
 The first draft let the current set alone pledge in a record's first epoch. It passed the usual runs of the model, 60 seeds of the simulator and every test, and then forked in a deep run, with three records (`NEW_TICKET_PLEDGES_AFTER_A_RECORD`).
 One record builds on the orphan, which has moved a ticket, and the new disk pledges for it. Another is from the base, and the old disk endorses a third that continues that one. The usual runs now have that size.
 Nor may that epoch excuse anybody (`RECORD_EXCUSES`), since the excused may still endorse a record that builds on the orphan.
@@ -182,11 +184,14 @@ The search stops at the first block in a record's range, which may be some steps
 | `ANY_STORE_PLEDGES` | A's second store pledges for 1, 2 and 3, with C. Its first store and B endorse 1→4. |
 | `NEW_TICKET_PLEDGES` | Block 1 names A's second store, which pledges for 2 and 3, with B. Its first store and C endorse 0→3. |
 
-The model's runs in `spec/check` take 65 s of processor time. These larger ones all held, once each, with spin 6.5.2 and `gcc -O2` on one core of a busy machine. `--deep` repeats them.
+The model's runs in `spec/check` take about 110 s of processor time. These larger ones all held, once each, with spin 6.5.2. `--deep` repeats them.
 
-| Last epoch | Blocks | Records | Moves of a ticket | Changes of electorate | States | Time |
-|---|---|---|---|---|---|---|
-| 7 | 4 | 2 | 2 | 2 | 7,892,276 | 72 s |
-| 7 | 3 | 3 | 0 | 0 | 13,778,943 | 111 s |
-| 6 | 3 | 3 | 1 | 1 | 13,864,559 | 113 s |
-| 7, and then 40% die or lose their tickets | 3 | 2 | 1 | 0 | 3,755,314 | 41 s |
+| Last epoch | Blocks | Records | Moves of a ticket | New keys | Changes of the excused | Changes of electorate | States |
+|---|---|---|---|---|---|---|---|
+| 7 | 4 | 2 | 2 | 0 | 0 | 2 | 12,871,202 |
+| 7 | 3 | 3 | 0 | 0 | 0 | 0 | 13,778,943 |
+| 6 | 3 | 3 | 1 | 0 | 0 | 1 | 16,209,124 |
+| 6 | 3 | 3 | 0 | 1 | 0 | 0 | 19,733,083 |
+| 6 | 3 | 3 | 0 | 0 | 2 | 0 | 8,562,824 |
+| 6 | 3 | 2 | 1 | 1 | 2 | 1 | 6,324,586 |
+| 7, and then 40% die or lose their tickets | 3 | 2 | 1 | 0 | 0 | 0 | 4,708,979 |

@@ -97,6 +97,30 @@ TEST(Pledges, AreNotTakenInAPostedReport) {
   EXPECT_EQ(scene.node(0).submit(reports.at(0)).value().kind, Admission::Kind::kPending);
 }
 
+// Its old disk may still endorse a record from the base before. spec/restart.pml has the fork.
+TEST(Pledges, ForARecordsFirstEpochDoNotComeFromADiskThatTheBaseNamed) {
+  Scene scene({.honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 6});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  Machine& renewed = *nodes_where(scene, false).front();
+  scene.faults.lose_disk(renewed, Loss::kEmptied, {});
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{10});
+  ASSERT_FALSE(renewed.holds_any_back());
+  for (Machine* node : nodes_where(scene, true)) scene.faults.kill(*node, kUntilHealed);
+  scene.run_to_close(Seconds{30});
+
+  RestartRecord record = scene.restarter.propose().value();
+  const Context& stalled = *scene.record({3}).context;
+  Bitmap absent;
+  for (const PublicKey& seat : stalled.keys) absent.add(stalled.relay_with(seat).value().value);
+  record.attempts = {best_attempt(stalled.electorate, stalled.state.beacon, absent, record.first_epoch())};
+  scene.restarter.publish(record, scene.restarter.nodes_on(0));
+  scene.simulation.run_for(Seconds{200});
+  ASSERT_EQ(renewed.head().epoch, record.first_epoch());
+  EXPECT_EQ(renewed.view().restart.pledged_percent, 75);
+}
+
 // Eight of twenty have died with the seats, and the log has been restarted.
 struct TwoFifthsGone : testing::Test {
   TwoFifthsGone() {
