@@ -12,8 +12,8 @@ from typing import Any
 Json = dict[str, Any]
 
 # What a node needs next, in order. A step that came early, or not at all, is passed over.
-MEMBER_STEPS = ("lists", "proposal", "block", "notarized", "decided", "judged", "beacon", "sealed", "served", "fetched")
-OTHER_STEPS = ("block", "decided", "judged", "sealed", "served", "fetched")
+MEMBER_STEPS = ("lists", "proposal", "block", "notarized", "decided", "judged", "beacon", "table", "fetched", "served")
+OTHER_STEPS = ("table", "fetched", "block", "judged", "served")  # The wait ends with `fetched`.
 ITEMS = "reports dealings lists changes tickets proposals votes votes votes votes votes openings endorsements".split()
 
 
