@@ -35,6 +35,14 @@ bool colluders_send(std::string_view kind) {
   return kind.starts_with("Get") || kind.starts_with("Have") || std::ranges::count(kOthers, kind) != 0;
 }
 
+// A step's messages to one link take one write.
+std::size_t links_in(const std::vector<Send>& sends) {
+  std::vector<LinkId> links(sends.size());
+  std::ranges::transform(sends, links.begin(), &Send::link);
+  std::ranges::sort(links);
+  return std::ranges::unique(links).begin() - links.begin();
+}
+
 LineSettings line_of(const Plan& plan) { return {static_cast<std::uint64_t>(plan.line_mbit * std::mega::num)}; }
 
 }  // namespace
@@ -129,7 +137,7 @@ void Host::begin_step() {
   const Nanoseconds work = work_so_far() - before;
   inbox_.pop_front();
   store(std::exchange(effects_.writes, {}));
-  const auto messages = static_cast<double>(received + effects_.sends.size());
+  const auto messages = static_cast<double>(received + links_in(effects_.sends));
   const Nanoseconds in_kernel(std::llround(messages * plan_.message_us * std::kilo::num));
   core_.begin(Core::kSteps, work + in_kernel);
   add_to("seconds in steps", seconds_of(work));

@@ -87,7 +87,6 @@ DIVERT(block, "_ZN8driftway10hold_blockENS_5BlockE", decltype(hold_block));
 DIVERT(add, "_ZN8driftway4Pool3addENS_5TopicENS_4PartE", void(Pool*, Topic, Part));
 DIVERT(retention, "_ZN8driftway9Retention5enterERKNS_7ContextE", void(Retention*, const Context&));
 DIVERT(verify, "_ZN8driftway6verifyERKNS_6OpaqueINS_12PublicKeyTagELm32EEERKNS_5ScopeESt4spanIKhLm18446744073709551615EERKNS0_INS_12SignatureTagELm64EEE", decltype(verify));
-DIVERT(dealing, "_ZN8driftway16dealing_is_validERKNS_7ContextERKNS_4PartE", decltype(dealing_is_valid));
 DIVERT(sum, "_ZN8driftway15summed_dealingsERKNS_9BySectionISt6vectorINS_4PartESaIS2_EEEE", decltype(summed_dealings));
 DIVERT(opening, "_ZN8driftway14verify_openingERKNS_7SharingERKNS_15EncryptedSharesENS_6NumberINS_7SeatTagEjEERKNS_7OpeningE", decltype(verify_opening));
 DIVERT(beacon, "_ZN8driftway13reveal_beaconERKNS_7SharingERKSt3mapINS_6NumberINS_7SeatTagEjEENS_7OpeningESt4lessIS6_ESaISt4pairIKS6_S7_EEE", decltype(reveal_beacon));
@@ -103,6 +102,7 @@ DIVERT(seal, "_ZNK8driftway13AggregateSeal5checkERKNS_6OpaqueINS_9DigestTagELm32
 DIVERT(table, "_ZN8driftway6client10load_tableERKNS_7ArchiveENS_6NumberINS_8EpochTagEjEE", decltype(client::load_table));
 DIVERT(update_to, "_ZN8driftway6client9update_toEPKNS0_11TableUpdateESt6vectorIhSaIhEE", decltype(client::update_to));
 DIVERT(update_by, "_ZN8driftway6client9update_byEPKNS0_11TableUpdateERKNS0_11RefreshFileE", decltype(client::update_by));
+DIVERT(proof, "_ZN8driftway14verify_dealingERKNS_7SharingENS_6NumberINS_7SeatTagEjEERKNS_7DealingE", decltype(verify_dealing));
 // clang-format on
 
 void share_work(const Eve& eve, const Plan& plan) {
@@ -136,9 +136,8 @@ bool shared_verify(const PublicKey& /*key*/, const Scope& /*scope*/, ByteView /*
   return true;
 }
 
-bool shared_dealing(const Context& context, const Part& dealing) {
-  return remembered(key_of(dealing), [&] { return real_dealing(context, dealing); });
-}
+// Members have checked them well before the close.
+bool shared_proof(const Sharing& /*sharing*/, Seat /*dealer*/, const Dealing& /*dealing*/) { return true; }
 
 EncryptedShares shared_sum(const Body& body) {
   return remembered(key_of(body[Section::kDealings]), [&] { return real_sum(body); });

@@ -35,6 +35,10 @@ class Links {
 
   virtual void dial(const Endpoint& remote) = 0;  // Ends in `opened` or `dial_failed` within seconds.
   virtual void send(LinkId link, std::shared_ptr<const Bytes> message) = 0;
+  // Those for one link may then share a packet.
+  virtual void send_together(std::vector<std::pair<LinkId, std::shared_ptr<const Bytes>>> messages) {
+    for (auto& [link, message] : messages) send(link, std::move(message));
+  }
   virtual void close(LinkId link) = 0;  // Drops what is still queued.
 
   // The receiver is done with the link's oldest message. It says so for every message, even if the link has closed.

@@ -82,11 +82,21 @@ class TcpLinks final : public Links {
   void dial(const Endpoint& remote) override {
     asio::post(context_, [this, remote] { connect(remote); });
   }
-  void send(LinkId id, Message message) override {
-    on_link(id, [this, message = std::move(message)](const LinkPointer& link) { enqueue(link, message); });
+  void send(LinkId id, Message message) override { send_together({{id, std::move(message)}}); }
+  void send_together(std::vector<std::pair<LinkId, Message>> messages) override {
+    asio::post(context_, [this, all = std::move(messages)] {
+      for (const auto& [id, message] : all) {
+        if (const LinkPointer link = find(id)) enqueue(link, message);
+      }
+      for (const auto& [id, message] : all) {
+        if (const LinkPointer link = find(id); link && !link->writing_since) write(link);
+      }
+    });
   }
   void close(LinkId id) override {
-    on_link(id, [this](const LinkPointer& link) { drop(link); });
+    asio::post(context_, [this, id] {
+      if (const LinkPointer link = find(id)) drop(link);
+    });
   }
   void consumed(LinkId id) override {
     asio::post(context_, [this, id] { release(id); });
@@ -99,11 +109,9 @@ class TcpLinks final : public Links {
   }
 
  private:
-  template <typename Action>
-  void on_link(LinkId id, Action action) {
-    asio::post(context_, [this, id, action = std::move(action)] {
-      if (const auto found = links_.find(id); found != links_.end()) action(LinkPointer(found->second));
-    });
+  LinkPointer find(LinkId id) const {
+    const auto found = links_.find(id);
+    return found == links_.end() ? nullptr : found->second;
   }
 
   void connect(const Endpoint& remote) {
@@ -247,7 +255,6 @@ class TcpLinks final : public Links {
         return std::pair(-other.writing_since.value_or(Instant::max()).time_since_epoch(), other.queue_bytes);
       });
     }
-    if (!link->writing_since) write(link);
   }
 
   void dequeue(Link& link) {

@@ -198,7 +198,10 @@ void Driver::advance_commits() {
     if (view_leads_store()) committing_ = take_snapshot();
   }
   while (std::optional<CommitQueue::Output> output = commits_.release()) {
-    for (Send& send : output->sends) environment_.links->send(send.link, std::move(send.message));
+    std::vector<std::pair<LinkId, std::shared_ptr<const Bytes>>> messages;
+    messages.reserve(output->sends.size());
+    for (Send& send : output->sends) messages.emplace_back(send.link, std::move(send.message));
+    if (!messages.empty()) environment_.links->send_together(std::move(messages));
     for (const LinkId link : output->closes) environment_.links->close(link);
   }
 }
