@@ -80,6 +80,24 @@ TEST(Wait, ANodeWithoutASeatFetchesNoPieceOfACalmBlock) {
   for (Host host = 7; host < 11; ++host) EXPECT_EQ(scene.node(host).view().counters["pieces_fetched"], 0);
 }
 
+TEST(Wait, NodesWithoutASeatLeaveTheMembersAloneUntilTheSealIsOverdue) {
+  Shape shape = five_and_two_colluders();
+  shape.followers = 4;
+  Scene scene(shape, {{Trick::kTwoReports}});
+  scene.run_epochs(1);
+  for (Machine& node : scene.simulation.machines) node.extra_judging_time = Seconds{40};
+  const auto followers_with_the_block = [&] {
+    return std::ranges::count_if(scene.simulation.machines, [](const Machine& node) {
+      return node.installation.settings.relays.empty() && node.view().stage == Stage::kDecided;
+    });
+  };
+  scene.run_to_close(Seconds{6});
+  ASSERT_TRUE(scene.record({1}).decided);
+  EXPECT_EQ(followers_with_the_block(), 0);
+  scene.simulation.run_for(Timeouts(shape.epoch_length).overdue + Seconds{2});
+  EXPECT_EQ(followers_with_the_block(), 4);
+}
+
 TEST(Wait, ALeaderWhoseLinksHaveClosedIsPassedOverAtOnce) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);

@@ -170,12 +170,11 @@ bool OpenEpoch::may_push_blocks(LinkId link) const {
   return leads(voter_.view()) || leads(voter_.view() + 1);
 }
 
-// A list's signer claims to hold what it names, so no announcement is waited for. A peer that only passes the list on
-// claims nothing, and must not be blamed for reports that a colluder made up.
+// A list's signer claims to hold what it names, so no announcement is waited for, or made to it. A peer that only
+// passes the list on claims nothing, and must not be blamed for reports that a colluder made up.
 void OpenEpoch::offer_listed_reports(LinkId link, const Part& list) {
   if (!peers_.all().at(link).seats.has(list.slot)) return;
-  const Bitmap lacking = body_of<List>(list.bytes).reports - pool_.held({Kind::kReport});
-  if (!lacking.empty()) gossip_.on_have(link, {context_->epoch(), {{{Kind::kReport}, lacking}}}, progress());
+  gossip_.on_have(link, {context_->epoch(), {{{Kind::kReport}, body_of<List>(list.bytes).reports}}}, progress());
 }
 
 void OpenEpoch::on_items(LinkId link, const Items& items) {

@@ -19,9 +19,16 @@ void BlockFetch::advance(bool is_final, std::optional<LinkId> proposer) {
 }
 
 std::optional<Block> BlockFetch::begin_with(LinkId link, const Outline& pushed) {
-  if (attempts_.has_begun() || !peers_.all().contains(link)) return std::nullopt;
-  attempts_.advance({link}, {}, [](Attempt& /*chosen*/) {});
-  return on_outline(*attempts_.with(link), pushed);
+  if (attempts_.has_begun() || puzzle_.has_guide() || !peers_.all().contains(link)) return std::nullopt;
+  std::optional<Block> block = assemble(pushed, {});
+  if (block && block->body_matches_header()) return block;
+  if (block && pushed.header.has_parts_tree && other_parts_tree(block->body).root() == pushed.header.other_parts) {
+    puzzle_.add_guide(pushed);
+    pieces_.on_guide();
+    return puzzle_.take_block();
+  }
+  attempts_.advance({link}, {}, [&](Attempt& chosen) { ask_for_tags(chosen, pushed); });
+  return std::nullopt;
 }
 
 std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message) {
@@ -39,18 +46,22 @@ std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message)
 }
 
 std::optional<Block> BlockFetch::on_outline(Attempt& attempt, const Outline& outline) {
-  attempt.has_outline = true;
   PartsBySlot beside_pool;
   for (Part& list : std::exchange(attempt.lists, {})) {
     if (outline.slots[Section::kLists].has(list.slot) && pool_.find({Kind::kList}, list.slot) == nullptr)
       beside_pool[Section::kLists].emplace(list.slot, std::move(list));
   }
-  if (std::optional<Block> block = assemble(outline, beside_pool)) return block;
+  if (std::optional<Block> block = assemble(outline, beside_pool); block && block->body_matches_header()) return block;
+  puzzle_.add_parts(std::move(beside_pool));
+  ask_for_tags(attempt, outline);
+  return std::nullopt;
+}
+
+void BlockFetch::ask_for_tags(Attempt& attempt, const Outline& outline) {
+  attempt.has_outline = true;
   std::erase_if(awaiting_tags_, [this](const auto& other) { return !peers_.all().contains(other.first); });
   const auto awaited = awaiting_tags_.try_emplace(attempt.link(), outline, outbox_.random.next()).first;
-  puzzle_.add_parts(std::move(beside_pool));
   attempt.ask(GetPieceTags{epoch_, hash_, awaited->second.second});
-  return std::nullopt;
 }
 
 std::optional<Block> BlockFetch::on_piece_tags(LinkId link, const PieceTags& tags) {
@@ -75,7 +86,7 @@ std::optional<Block> BlockFetch::assemble(const Outline& outline, const PartsByS
       block.body[section].push_back(pooled != nullptr ? *pooled : beside_pool[section].at(slot));
     }
   }
-  return block.body_matches_header() ? std::optional(std::move(block)) : std::nullopt;
+  return block;
 }
 
 }  // namespace driftway

@@ -7,6 +7,9 @@ namespace driftway {
 
 // Gets one block from peers. It first assumes that the pool's part for a slot is the block's, which costs only a small
 // outline. If that fails, the peer is asked for a tag of each piece, and PieceFetch gets those that differ.
+//
+// A leader's tags would fill its line for as long as the pieces do. So a member that finds only the reports of a
+// proposal to differ fetches all their pieces at once. One that is as held costs little.
 class BlockFetch {
  public:
   BlockFetch(Outbox& outbox, Peers& peers, const Pool& pool, Epoch epoch, const Digest& hash)
@@ -39,7 +42,8 @@ class BlockFetch {
   };
 
   std::optional<Block> on_outline(Attempt& attempt, const Outline& outline);
-  std::optional<Block> assemble(const Outline& outline, const PartsBySlot& beside_pool) const;
+  void ask_for_tags(Attempt& attempt, const Outline& outline);
+  std::optional<Block> assemble(const Outline& outline, const PartsBySlot& beside_pool) const;  // Unchecked.
   std::optional<Block> on_piece_tags(LinkId link, const PieceTags& tags);
 
   Outbox& outbox_;

@@ -26,7 +26,8 @@ std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays) {
 }
 
 bool PiecePuzzle::Guide::take(std::uint32_t number, const std::shared_ptr<const Solved>& piece) {
-  if (!lacking.has(number) || tags.at(number) != piece_tag(salt, piece->digest)) return false;
+  if (!lacking.has(number)) return false;
+  if (tags.empty() ? piece->piece.path.empty() : tags.at(number) != piece_tag(salt, piece->digest)) return false;
   lacking.remove(number);
   fetched[number] = piece;
   bytes += piece->bytes;
@@ -56,10 +57,11 @@ std::optional<std::vector<const Part*>> PiecePuzzle::held_parts(const Outline& o
 }
 
 void PiecePuzzle::add_guide(Outline outline, const PieceTags& tags) {
-  const std::vector<std::uint32_t> numbers = pieces_of(outline).members();
+  const Bitmap pieces = pieces_of(outline);
+  const std::vector<std::uint32_t> numbers = pieces.members();
   require(numbers.size() == tags.tags.size(), "there is not one tag for each piece");
   header_ = outline.header;
-  Guide guide{std::move(outline), tags.salt};
+  Guide guide{std::move(outline), tags.salt, pieces};
   for (std::size_t index = 0; const std::uint32_t number : numbers) {
     const std::uint32_t tag = guide.tags[number] = tags.tags[index++];
     const auto parts = held_parts(guide.outline, number);
@@ -70,6 +72,20 @@ void PiecePuzzle::add_guide(Outline outline, const PieceTags& tags) {
       if (other.fetched.contains(number)) guide.take(number, other.fetched.at(number));
     }
   }
+  follow(std::move(guide));
+}
+
+void PiecePuzzle::add_guide(Outline outline) {
+  header_ = outline.header;
+  Guide guide{.outline = std::move(outline)};
+  guide.pieces = pieces_of(guide.outline);
+  for (const std::uint32_t number : guide.pieces.members()) {
+    if (PieceRange::of(number).section == Section::kReports) guide.lacking.add(number);
+  }
+  follow(std::move(guide));
+}
+
+void PiecePuzzle::follow(Guide guide) {
   // The fewer pieces the colluders' reports are in, the more of each may differ.
   const std::size_t one_differs_in =
       std::max<std::size_t>(1, kOneDiffersIn * guide.lacking.count() * kReportsInAPiece / (header_->relays + 1));
@@ -128,7 +144,8 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
            guide.bytes > largest_block_bytes(network_->genesis, header_->relays);
   });
   if (fits) return Fit::kNew;
-  return has_path(*header_, number) ? Fit::kWrong : Fit::kDisputed;
+  const bool lacks_tags = std::ranges::all_of(guides_, [](const Guide& guide) { return guide.tags.empty(); });
+  return has_path(*header_, number) && !lacks_tags ? Fit::kWrong : Fit::kDisputed;
 }
 
 std::vector<const Part*> PiecePuzzle::parts_of(const Guide& guide, std::uint32_t number) const {
@@ -138,7 +155,7 @@ std::vector<const Part*> PiecePuzzle::parts_of(const Guide& guide, std::uint32_t
 
 Block PiecePuzzle::assemble(const Guide& guide) const {
   Block block{guide.outline.header};
-  for (const auto& [number, tag] : guide.tags) {
+  for (const std::uint32_t number : guide.pieces.members()) {
     std::vector<Part>& section = block.body[PieceRange::of(number).section];
     for (const Part* part : parts_of(guide, number)) section.push_back(*part);
   }
@@ -164,11 +181,7 @@ std::size_t PiecePuzzle::guides_that_lack(std::uint32_t number) const {
   return std::ranges::count_if(guides_, [&](const Guide& guide) { return guide.lacking.has(number); });
 }
 
-Bitmap PiecePuzzle::solved() const {
-  Bitmap numbers;
-  for (const auto& [number, tag] : guides_.back().tags) numbers.add(number);
-  return numbers - guides_.back().lacking;
-}
+Bitmap PiecePuzzle::solved() const { return guides_.back().pieces - guides_.back().lacking; }
 
 Bitmap PiecePuzzle::listers() const { return guides_.back().outline.slots[Section::kLists]; }
 
@@ -190,8 +203,7 @@ std::optional<Piece> PiecePuzzle::piece(const WantedPiece& wanted, std::uint64_t
   const std::uint32_t number = wanted.number;
   if (const auto found = checked_.find(number); found != checked_.end())
     return piece_for(wanted, salt, parts_of(found->second->piece), found->second->piece.path);
-  if (guides_.empty() || !guides_.back().tags.contains(number) || guides_.back().lacking.has(number))
-    return std::nullopt;
+  if (guides_.empty() || !guides_.back().pieces.has(number) || guides_.back().lacking.has(number)) return std::nullopt;
   return piece_for(wanted, salt, parts_of(guides_.back(), number), {});
 }
 

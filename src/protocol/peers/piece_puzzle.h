@@ -28,8 +28,10 @@ class PiecePuzzle {
 
   void add_parts(PartsBySlot parts);                       // Beside the pool's. Only before the first guide.
   void add_guide(Outline outline, const PieceTags& tags);  // Throws Invalid. The outline's header is the right one.
-  Fit add(const Piece& piece);                             // Throws Invalid.
-  std::optional<Block> take_block();                       // Drops any guide that turns out to be false.
+  void add_guide(
+      Outline outline);         // Without tags. The pool makes all but the reports, and any piece of those may differ.
+  Fit add(const Piece& piece);  // Throws Invalid.
+  std::optional<Block> take_block();  // Drops any guide that turns out to be false.
 
   bool has_guide() const { return !guides_.empty(); }
   std::size_t bytes_added() const { return bytes_added_; }
@@ -46,7 +48,8 @@ class PiecePuzzle {
   struct Guide {
     Outline outline;
     std::uint64_t salt = 0;
-    std::map<std::uint32_t, std::uint32_t> tags;
+    Bitmap pieces;
+    std::map<std::uint32_t, std::uint32_t> tags;  // If it has none, it takes only pieces with a path.
     Bitmap lacking;
     std::map<std::uint32_t, std::shared_ptr<const Solved>> fetched;
     std::size_t bytes = 0;
@@ -54,6 +57,7 @@ class PiecePuzzle {
     bool take(std::uint32_t number, const std::shared_ptr<const Solved>& piece);
   };
 
+  void follow(Guide guide);
   const Part* held(Section section, std::uint32_t slot) const;
   std::optional<std::vector<const Part*>> held_parts(const Outline& outline, std::uint32_t number) const;
   std::vector<const Part*> parts_of(const Piece& piece) const;  // Throws Invalid.

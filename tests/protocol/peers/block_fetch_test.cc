@@ -114,9 +114,9 @@ class BlockFetchTest : public ::testing::Test {
     return Milliseconds::max();
   }
 
-  Milliseconds fetch_block() {
+  Milliseconds fetch_block(bool is_pushed = false) {
     BlockFetch fetch(outbox, peers, pool, {}, block.header.hash());
-    std::optional<Block> fetched;
+    std::optional<Block> fetched = is_pushed ? fetch.begin_with({1}, Outline::of(block)) : std::nullopt;
     const Milliseconds took = run(
         [&](LinkId link, const Message& message) {
           if (!fetched) fetched = fetch.on_message(link, message);
@@ -187,6 +187,44 @@ TEST_F(BlockFetchTest, TakesLittleMoreThanTheReportsThatDiffer) {
   for (int peer = 0; peer < 4; ++peer) add_peer(serving(block));
   fetch_block();
   EXPECT_LT(received_bytes, 6 * encode(block).size() / 7 / 5);
+}
+
+class ProposedBlockTest : public BlockFetchTest {
+ protected:
+  ProposedBlockTest() {
+    block.header.has_parts_tree = true;
+    block.header.other_parts = other_parts_tree(block.body).root();
+    add_peer([this, honest = serving(block)](const Message& request) {
+      tag_requests += std::holds_alternative<GetPieceTags>(request) ? 1 : 0;
+      std::optional<Message> reply = honest(request);
+      if (auto* sent = reply && drops_paths ? std::get_if<Pieces>(&*reply) : nullptr) {
+        for (Piece& piece : sent->pieces) piece.path.clear();
+      }
+      return reply;
+    });
+  }
+
+  int tag_requests = 0;
+  bool drops_paths = false;
+};
+
+TEST_F(ProposedBlockTest, NeedsNoTagsIfOnlyItsReportsDiffer) {
+  hold_block(7);
+  EXPECT_LT(fetch_block(true), Milliseconds{150});
+  EXPECT_EQ(tag_requests, 0);
+}
+
+TEST_F(ProposedBlockTest, NeedsTagsAtOnceIfAnotherPartDiffers) {
+  pool.add({Kind::kList}, filled_part(0, 2));
+  hold_block(7);
+  EXPECT_LT(fetch_block(true), Milliseconds{250});
+  EXPECT_EQ(tag_requests, 1);
+}
+
+TEST_F(ProposedBlockTest, TurnsToTagsAsSoonAsAPieceComesWithoutAPath) {
+  hold_block(7);
+  drops_paths = true;
+  EXPECT_LT(fetch_block(true), outbox.timeouts.request / 2);
 }
 
 TEST_F(BlockFetchTest, WaitsForAPeerHoweverSlow) {
