@@ -1,7 +1,6 @@
 // That nothing gives up on bytes that are on their way, however thin the line. Times are virtual.
 #include "protocol/common/timeouts.h"
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace thin_lines_test {
@@ -137,15 +136,14 @@ TEST(ThinLines, RecoverInTimeThoughDealingsAreWithheld) {
   EXPECT_TRUE(scene.simulation.run_until([&] { return scene.simulation.all_sealed({1}); }, kTimeToHeal / 2));
 }
 
-// The bug's figures are for this seed on version 4. Five seeds take 38 to 42 s there, and 36 to 42 s on version 5.
-Time recovery_from_a_stall(const TrickMix& mix) {
+Time recovery_from_a_stall(const TrickMix& mix, std::uint64_t seed) {
   Scene scene(on_version_4({.honest_nodes = 9,
                             .honest_relays = 42,
                             .colluding_nodes = 6,
                             .colluding_relays = 7,
                             .seats = 49,
                             .epoch_length = Seconds{3600}}),
-              mix);
+              mix, seed);
   scene.run_epochs(1);
   for (Machine& node : scene.simulation.machines) {
     thin(node, scene, kBytesPerMsInAMbit / 8);
@@ -159,9 +157,10 @@ Time recovery_from_a_stall(const TrickMix& mix) {
 }
 
 TEST(ThinLines, LoseLittleMoreToWithheldDealingsThanToSilence) {
-  const Time withheld = recovery_from_a_stall({{Trick::kStall, Trick::kNeverDeliver}});
-  EXPECT_LE(withheld, Seconds{41});
-  KNOWN_BUG("withheld-dealings-slow-a-recovery", withheld < 3 * recovery_from_a_stall({{Trick::kStall}}) / 2);
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    EXPECT_LT(recovery_from_a_stall({{Trick::kStall, Trick::kNeverDeliver}}, seed),
+              3 * recovery_from_a_stall({{Trick::kStall}}, seed) / 2);
+  }
 }
 
 }  // namespace

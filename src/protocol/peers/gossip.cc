@@ -116,13 +116,17 @@ void Gossip::ask_again(Topic topic) {
   round_is_needed_ = true;
 }
 
-// A seat sends its votes to every member that it has a link to, and another's word of them may overtake that.
-Bitmap Gossip::postpone_pushed(LinkId link, Topic topic, const Bitmap& seats) {
+Bitmap Gossip::seats_linked_besides(LinkId link) const {
   Bitmap linked;
   for (const auto& [other, peer] : peers_.all()) {
     if (other != link) linked |= peer.seats;
   }
-  const Bitmap pushed = (seats & linked) - asked_once_[topic];
+  return linked;
+}
+
+// A seat sends its votes to every member that it has a link to, and another's word of them may overtake that.
+Bitmap Gossip::postpone_pushed(LinkId link, Topic topic, const Bitmap& seats) {
+  const Bitmap pushed = (seats & seats_linked_besides(link)) - asked_once_[topic];
   asked_once_[topic] |= pushed;
   awaited_[{true, topic}] |= pushed;
   if (!pushed.empty()) await({.is_relied_on = true, .topic = topic, .slots = pushed, .link = link});
@@ -160,7 +164,7 @@ void Gossip::expire_requests() {
       continue;
     }
     if (request.topic.kind == Kind::kReport || request.topic.kind == Kind::kList) peers_.on_let_down(request.asked_of);
-    if (request.topic.kind == Kind::kDealing) dealings_.on_overdue(request.slots);
+    if (request.topic.kind == Kind::kDealing && request.is_relied_on) dealings_.on_overdue(request.slots);
     lapsed_.push_back(request);
     round_is_needed_ = true;
   }
@@ -247,10 +251,22 @@ bool Gossip::announce_to(LinkId link, const Peer& peer) {
   return !have.topics.empty();
 }
 
+// After the close each seat offers its own dealing to the members. Only it is relied on for that, so colluders who
+// offer every dealing hold up no more than their own.
 void Gossip::ask(LinkId link, Topic topic, Exchange& exchange, const Progress& own) {
   const Peer& peer = peers_.all().at(link);
   const bool is_relied_on = (peer.overlay || !peer.is_guest()) && !peers_.has_let_us_down(peer);
-  Bitmap slots = exchange.offered - pool_.held(topic) - exchange.asked - awaited_[{true, topic}];
+  const Bitmap lacking = exchange.offered - pool_.held(topic) - exchange.asked;
+  if (lacking.empty()) return;
+  const bool has_dealers = topic.kind == Kind::kDealing && own.member && own.stage == Stage::kClosed;
+  const Bitmap of_others = has_dealers ? lacking & seats_linked_besides(link) : Bitmap{};
+  ask_for(link, {topic, lacking - of_others}, is_relied_on, own);
+  ask_for(link, {topic, of_others}, false, own);
+}
+
+void Gossip::ask_for(LinkId link, const TopicSlots& offered, bool is_relied_on, const Progress& own) {
+  const Topic topic = offered.topic;
+  Bitmap slots = offered.slots - awaited_[{true, topic}];
   if (!is_relied_on) slots = slots - awaited_[{false, topic}];
   if (topic.kind == Kind::kProposal) {
     Bitmap current;
@@ -264,14 +280,14 @@ void Gossip::ask(LinkId link, Topic topic, Exchange& exchange, const Progress& o
     round_is_needed_ |= std::exchange(slots, worth) != worth;
   }
   if (slots.empty()) return;
-  exchange.asked |= slots;
+  exchange_with(link, topic).asked |= slots;
   outbox_.send(link, Want{epoch_, {topic, slots}});
   if (requests_.size() == kMostRequests) return;  // The slots may then be asked of several peers at once.
   // After the close a block may be waiting for them, so a few reports are asked of a second peer too.
   const bool asks_two = own.stage == Stage::kClosed && topic.is_for_everyone() && slots.count() <= kMostAskedTwice;
   awaited_[{is_relied_on, topic}] |= asks_two ? slots & asked_once_[topic] : slots;
   if (asks_two) asked_once_[topic] |= slots;
-  await({.asked_of = peer.name(),
+  await({.asked_of = peers_.all().at(link).name(),
          .is_relied_on = is_relied_on,
          .topic = topic,
          .slots = std::move(slots),

@@ -70,6 +70,8 @@ class Gossip {
   void announce(const Progress& own);
   bool announce_to(LinkId link, const Peer& peer);  // Whether there was news for it.
   void ask(LinkId link, Topic topic, Exchange& exchange, const Progress& own);
+  void ask_for(LinkId link, const TopicSlots& offered, bool is_relied_on, const Progress& own);
+  Bitmap seats_linked_besides(LinkId link) const;
   Bitmap postpone_pushed(LinkId link, Topic topic, const Bitmap& seats);  // Returns those that it postponed.
   void await(Request request);
   bool is_being_answered(const Request& request);
