@@ -103,7 +103,7 @@ void Eve::scatter(const Plan& plan) {
   for (std::uint32_t site = 0; site < plan.nodes; ++site) {
     sites.push_back({.endpoint = {address_of(site), kPort}});
     const double large = site < kSharesOfLargeHosts.size() ? kSharesOfLargeHosts.at(site) * plan.relays : 0;
-    site_of_relay.insert(site_of_relay.end(), std::max<std::size_t>(1, large), site);
+    site_of_relay.insert(site_of_relay.end(), std::max(1L, std::lround(large)), site);
   }
   Dice dice{plan.seed, 's'};
   while (site_of_relay.size() < plan.relays) site_of_relay.push_back(dice.below(plan.nodes));

@@ -18,6 +18,7 @@ struct Plan {
   std::uint64_t seed = 1;
   // 15% of the nodes sign two reports and deliver nothing, 3% are down, and the leader and 5% lose power at the close.
   bool spoiled = false;
+  bool colluders_list = false;
   double line_mbit = 10;
   double judging_seconds = 1.3;
   double message_us = 50;  // Of the kernel and the links' thread, for each that is sent or received.

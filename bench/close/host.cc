@@ -30,7 +30,8 @@ const std::string& kind_of(const Bytes& message) {
 }
 
 // A colluder offers everything, and asks for all that an honest node would.
-bool colluders_send(std::string_view kind) {
+bool colluders_send(std::string_view kind, const Plan& plan) {
+  if (kind == "ShortLists") return plan.colluders_list;
   constexpr std::array kOthers{"Hello", "Identify", "ProveKeys", "Progress", "Want", "CallSeats"};
   return kind.starts_with("Get") || kind.starts_with("Have") || std::ranges::count(kOthers, kind) != 0;
 }
@@ -209,7 +210,7 @@ void Host::send(LinkId link, Shared message) {
   Host& far = *end->second.far;
   std::size_t bytes = message ? message->size() : 0;
   if (message && now_ >= kClose) {
-    if (site.fate == Fate::kColludes && !colluders_send(kind_of(*message))) return;
+    if (site.fate == Fate::kColludes && !colluders_send(kind_of(*message), plan_)) return;
     add_to("KB sent of " + kind_of(*message), static_cast<double>(bytes) / kKilobyte);
     add_to("KB sent", static_cast<double>(bytes) / kKilobyte);
   }

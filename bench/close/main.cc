@@ -30,7 +30,7 @@ bool run(std::deque<Host>& hosts, const Options& options) {
   std::vector<Host*> due;
   std::atomic<std::size_t> next = 0;
   bool has_finished = false;
-  bool is_over = false;
+  std::atomic<bool> is_over = false;
   std::barrier turn(options.threads, [&]() noexcept {
     end += kLeastDelay;
     next = 0;
@@ -124,6 +124,7 @@ int main(int count, char** arguments) try {
   program.add_option("--seed", plan.seed);
   program.add_flag("--spoiled", plan.spoiled,
                    "15% sign two reports and deliver nothing, 3% are down, and the leader and 5% die at the close");
+  program.add_flag("--colluders-list", plan.colluders_list, "They send their lists, and so are counted on");
   program.add_option("--line-mbit", plan.line_mbit)->check(CLI::Range(0.1, 1e4));
   program.add_option("--judging-seconds", plan.judging_seconds, "Of a core")->check(CLI::Range(0.0, 100.0));
   program.add_option("--message-us", plan.message_us, "Of a core, for each message sent or received")

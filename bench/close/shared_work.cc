@@ -112,6 +112,8 @@ void share_work(const Eve& eve, const Plan& plan) {
   last_table = {last, encode(real_table(eve.log, last).value())};
 }
 
+// NOLINTBEGIN(performance-unnecessary-value-param): each has the signature of the function that it stands for.
+
 // A node pays for the next epoch's context, but never gets it, and so stays in the sealed epoch.
 std::shared_ptr<const Context> shared_context(std::shared_ptr<const Network> /*network*/, State state) {
   if (state.epoch == Epoch{0}) return the_eve->context;
@@ -224,5 +226,7 @@ std::shared_ptr<const client::TableUpdate> shared_update_by(const client::TableU
                                                             const client::RefreshFile& file) {
   return remembered(0, [&] { return real_update_by(&last_table, file); });
 }
+
+// NOLINTEND(performance-unnecessary-value-param)
 
 }  // namespace driftway::bench

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The mend for [the slowest lines](slowest-lines-carry-dealings-again.md) made nodes wait for the first f + 1 dealings in turn, on any line. Colluders offered theirs and never sent them, and a short epoch closed before they were given up.
 - **Fix.** While most requests for dealings are answered within 0.6 s, the line has room, and a node asks for all of them at once. Twelve real nodes then sealed four epochs in 0.8 to 2.1 s.
 - **Test.** `Wait.WithheldDealingsHoldUpNoHonestLeader`.
-- **What remains** is [open](withheld-dealings-slow-a-recovery.md): on slower lines, withheld dealings still cost several timeouts.
+- **What remained** on slower lines [was fixed later](withheld-dealings-slow-a-recovery.md).
