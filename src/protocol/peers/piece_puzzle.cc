@@ -27,7 +27,7 @@ std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays) {
 
 bool PiecePuzzle::Guide::take(std::uint32_t number, const std::shared_ptr<const Solved>& piece) {
   if (!lacking.has(number)) return false;
-  if (tags.empty() ? piece->piece.path.empty() : tags.at(number) != piece_tag(salt, piece->digest)) return false;
+  if (tags.empty() ? !piece->is_checked : tags.at(number) != piece_tag(salt, piece->digest)) return false;
   lacking.remove(number);
   fetched[number] = piece;
   bytes += piece->bytes;
@@ -129,7 +129,8 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   bytes_added_ += bytes;
   if (bytes > kLargestPieceBytes) return Fit::kWrong;  // It could not be passed on.
 
-  const bool is_checked = has_path(*header_, number) && !piece.path.empty();
+  const bool is_whole_tree = PieceRange::of(number).section == Section::kReports && header_->relays <= kReportsInAPiece;
+  const bool is_checked = solved->is_checked = has_path(*header_, number) && (!piece.path.empty() || is_whole_tree);
   if (is_checked) {
     // Not always a lie: once in 65,535 times two reports have one tag.
     if (!is_in_block(*header_, number, solved->digest, piece.path)) return Fit::kWrong;

@@ -20,7 +20,8 @@ class PiecePuzzle {
   struct Solved {
     Piece piece;  // As it came, but with a path only if that holds.
     Digest digest;
-    std::size_t bytes = 0;  // With the parts that are held.
+    bool is_checked = false;  // Against the header.
+    std::size_t bytes = 0;    // With the parts that are held.
   };
   enum class Fit : std::uint8_t { kNew, kNotNeeded, kWrong, kDisputed };  // Disputed: it, or every guide, is false.
 
@@ -49,7 +50,7 @@ class PiecePuzzle {
     Outline outline;
     std::uint64_t salt = 0;
     Bitmap pieces;
-    std::map<std::uint32_t, std::uint32_t> tags;  // If it has none, it takes only pieces with a path.
+    std::map<std::uint32_t, std::uint32_t> tags;  // If it has none, it takes only checked pieces.
     Bitmap lacking;
     std::map<std::uint32_t, std::shared_ptr<const Solved>> fetched;
     std::size_t bytes = 0;

@@ -191,7 +191,8 @@ TEST_F(BlockFetchTest, TakesLittleMoreThanTheReportsThatDiffer) {
 
 class ProposedBlockTest : public BlockFetchTest {
  protected:
-  ProposedBlockTest() {
+  void propose(std::uint32_t relays) {
+    block = block_of(relays);
     block.header.has_parts_tree = true;
     block.header.other_parts = other_parts_tree(block.body).root();
     add_peer([this, honest = serving(block)](const Message& request) {
@@ -208,13 +209,22 @@ class ProposedBlockTest : public BlockFetchTest {
   bool drops_paths = false;
 };
 
+TEST_F(ProposedBlockTest, NeedsNoTagsIfItsReportsAreOnePieceWithoutAPath) {
+  propose(kReportsInAPiece);
+  hold_block(7);
+  fetch_block(true);
+  EXPECT_EQ(tag_requests, 0);
+}
+
 TEST_F(ProposedBlockTest, NeedsNoTagsIfOnlyItsReportsDiffer) {
+  propose(3000);
   hold_block(7);
   EXPECT_LT(fetch_block(true), Milliseconds{150});
   EXPECT_EQ(tag_requests, 0);
 }
 
 TEST_F(ProposedBlockTest, NeedsTagsAtOnceIfAnotherPartDiffers) {
+  propose(3000);
   pool.add({Kind::kList}, filled_part(0, 2));
   hold_block(7);
   EXPECT_LT(fetch_block(true), Milliseconds{250});
@@ -222,6 +232,7 @@ TEST_F(ProposedBlockTest, NeedsTagsAtOnceIfAnotherPartDiffers) {
 }
 
 TEST_F(ProposedBlockTest, TurnsToTagsAsSoonAsAPieceComesWithoutAPath) {
+  propose(3000);
   hold_block(7);
   drops_paths = true;
   EXPECT_LT(fetch_block(true), outbox.timeouts.request / 2);
