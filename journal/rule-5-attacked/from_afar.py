@@ -14,14 +14,17 @@ class Ladder:
     host: int
 
 
-def ladders_of(game: Game, rungs_km: Array, empty_km: float, lie_km: float, count: int) -> list[Ladder]:
+def ladders_of(
+    game: Game, rungs_km: Array, empty_km: float, lie_km: float, count: int, lonely_km: float
+) -> list[Ladder]:
     """Claims so far from a base, with no honest relay within `empty_km`, and the host that is least late for each."""
     world, atlas, away_km = game.world, game.world.atlas, rungs_km[-1]
     busy, anchors = np.flatnonzero(world.crowd), atlas.places.point[: atlas.anchors]
-    bases = world.rng.choice(busy[(atlas.km[busy] <= 50) @ world.crowd <= 30], 6000)
+    small, lonely = busy[(atlas.km[busy] <= 50) @ world.crowd <= 30], atlas.km[: atlas.anchors, busy].min(1) > lonely_km
+    bases = world.rng.choice(np.flatnonzero(lonely) if lonely_km else small, 6000)
     claims = toward(anchors[bases], world.rng.normal(size=(len(bases), 3)), away_km)
     nearest = km(claims[:, None], anchors[None, busy]).min(1)
-    is_empty = (nearest > empty_km) & (nearest < 2 * empty_km)
+    is_empty = (nearest > empty_km) & (nearest < 2 * empty_km + 9 * lonely_km)
     ladders: list[Ladder] = []
     for base, claim in zip(bases[is_empty], claims[is_empty], strict=True):
         if len(ladders) == count or any(km(claim, other.rungs[-1]) < 300 for other in ladders):
@@ -69,6 +72,7 @@ def ladder(
     haste: float = 1,
     km_per_ms: float = KM_PER_MS,
     hosts: float = 0,
+    lonely_km: float = 0,
     kicked: float = 0,
     dual_stack: float = 0,
     switch: float = 0,
@@ -77,14 +81,17 @@ def ladder(
     """Colluders on one machine in a base claim stepping stones, which are small lies, toward a place `away_km` off.
 
     Liars on a host `lie_km` from that place then claim it. All pose as places whose uplink is in the base.
-    From the fourth on, each step is `shrink` of the last. With `kicked` the base's machine is given up after so many epochs. With `switch`, `--versions 4` goes over to
+    From the fourth on, each step is `shrink` of the last. With `hosts`, all pose as direct data centres instead, and
+    answer from the quickest of so many far hosts. A new stone's provers report no distance for `blink` epochs.
+    With `kicked` the base's machine is given up after so many epochs. With `switch`, `--versions 4` goes over to
     version 5 just before the liars come. If a share of the honest are `dual_stack`, the liars have only IPv6.
+    With `lonely_km` and `--calm 0`, the escorts are truthful founders, and no honest relay is so near their base.
     """
     world, steps = game.world, int(rungs)
     keys = escorts + stones * (steps - 1) + liars
     rungs_km = np.append(0, np.cumsum(float(shrink) ** np.maximum(np.arange(steps) - 2, 0)))
     rungs_km *= away_km / rungs_km[-1]
-    ladders = ladders_of(game, rungs_km[1:], empty_km, lie_km, min(40, int(0.17 * world.crowd.sum() / keys)))
+    ladders = ladders_of(game, rungs_km[1:], empty_km, lie_km, min(40, int(0.17 * world.crowd.sum() / keys)), lonely_km)
     bases, far = np.array([(each.base, each.host) for each in ladders]).T
     site_of, out_ms = np.full(len(world.relays), -1), np.zeros(len(world.relays))
 

@@ -195,11 +195,12 @@ def blackout(
     spare: float = 0,
     share: float = 0,
     hidden: float = 0,
+    late_ms: float = 45,
     least: float = 1,
 ) -> Epochs:
     """A few true witnesses split every town between two longitudes at once, so that none is left to clear the others.
 
-    In the larger half of the towns of ten they are 45 ms slow with their neighbours, and in the other half they go
+    In the larger half of the towns of ten they are `late_ms` slow with their neighbours, and in the other half they go
     offline. So neither is seen in the median town. Smaller towns do not count there, and get two slow keys each.
     A town gets `spare` keys more, and `share` of its honest. With `hidden` all go offline.
     """
@@ -223,8 +224,8 @@ def blackout(
         apart = atlas.km[r.at[a], r.at[b]]
         return (
             ms
-            + 45 * (r.colludes[a] | r.colludes[b]) * (apart < 100)
-            + 45 * r.colludes[a] * (apart >= 100) * (apart < 1500)
+            + late_ms * (r.colludes[a] | r.colludes[b]) * (apart < 100)
+            + late_ms * r.colludes[a] * (apart >= 100) * (apart < 1500)
         )
 
     for _ in range(10):
