@@ -95,8 +95,12 @@ bool Proof::is_heard(std::uint32_t relay, const Timing& timing) const {
 }
 
 std::int32_t Proof::within_km(std::uint32_t relay, const Timing& timing) const {
-  const std::int32_t carried_km = timing.km * (evidence_->record(relay).anchor ? 1 : kFirstCarriage);
-  if (!is_heard(relay, timing) || carried_km + slack_km_[timing.partner] >= kFalseKm) return kFalseKm;
+  if (!is_heard(relay, timing)) return kFalseKm;
+  // Friends could walk a first proof from town to town, so it takes a far tighter anchor than the bound needs.
+  const bool is_first = !evidence_->record(relay).anchor;
+  const bool leaves_town = is_first && evidence_->town_of(timing.partner) != evidence_->town_of(relay);
+  if (timing.km * (is_first ? kFirstCarriage : 1) + slack_km_[timing.partner] * (leaves_town ? 2 : 1) >= kFalseKm)
+    return kFalseKm;
   return timing.km + evidence_->curve.reach_km(timing.theirs);
 }
 

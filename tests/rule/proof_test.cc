@@ -70,8 +70,8 @@ TEST_P(AnyWeights, NoChainOfSmallLiesStretchesTheBound) {
         farthest_km = std::max(farthest_km, distance(toy.subjects[relay].claim.position, kDenver.position).value);
     }
   }
-  EXPECT_LT(farthest_km, kFalseKm * 2 / 3);
-  EXPECT_TRUE(!believe_all() || farthest_km > kFalseKm / 3) << "the chain never grew";
+  EXPECT_LT(farthest_km, kFalseKm / 2);
+  EXPECT_TRUE(!believe_all() || farthest_km > kFalseKm / 4) << "the chain never grew";
 }
 
 TEST_P(AnyWeights, ASplitTownCannotProveItself) {
