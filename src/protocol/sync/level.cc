@@ -133,7 +133,7 @@ void Level::advance(const OpenEpoch& open) {
       if (is_open) needs_proof_from_ = now + kTimeToSeal;
       const bool word_is_enough =
           is_open || (now < needs_proof_from_ && peers_agree(lately, vouches(), Among::kAllRelays));
-      const std::size_t needed = seats_for_a_proof(open, lately);
+      const std::size_t needed = is_open ? 0 : seats_for_a_proof(open, lately);  // Which searches the roster.
       if (word_is_enough || has_proof(open.progress().stage, lately.since, needed)) heard_until_ = now + lease();
       // Few stalls have a quorum that could answer, so one is called only if it is in sight, as when a seal is slow.
       const std::size_t quorum = open.context().thresholds.quorum();
