@@ -11,7 +11,8 @@ namespace {
 
 constexpr Seconds kLongestBriefLife{30};
 constexpr int kBriefLivesAnEpoch = 120;
-constexpr Seconds kLongestWaitForJudging{10};
+constexpr Seconds kShortestWaitForJudging{10};  // In the short epochs of a trial.
+constexpr Seconds kLongestWaitForJudging{30};
 constexpr Milliseconds kBetweenLooks{5};
 constexpr int kLooksInAJob = 50;
 
@@ -46,7 +47,8 @@ std::uint32_t Call::number(const char* name) const {
 Epoch Call::epoch() const {
   const std::string_view name = text("epoch");
   const bool is_ahead = !rests_on_seal && view.newest_table() != view.last_complete;
-  const bool waits = is_ahead && sources.clock.now().steady < view.table_taken_at + kLongestWaitForJudging;
+  const Seconds patience = std::clamp(genesis().epoch_length / 10, kShortestWaitForJudging, kLongestWaitForJudging);
+  const bool waits = is_ahead && sources.clock.now().steady < view.table_taken_at + patience;
   if (name != "latest" && name != "held") {
     const Epoch numbered{number("epoch")};
     if (is_of_earlier_log(numbered)) missing(numbered, "log");  // The store has an earlier network's there.

@@ -113,7 +113,7 @@ TEST_F(AheadOfJudgingTest, OtherRoutesWaitForItAndNeverCallTheEpochBeforeTheLate
   sources.waiting_room = std::make_shared<Worker>();
   restart();  // The last one's thread reads the view.
 
-  log.clock.time.steady += Seconds{10};
+  log.clock.time.steady += Seconds{30};
   EXPECT_EQ(api->answer({.target = "/v1/epochs/latest/verdict"}).status, HttpStatus::kUnavailable);
   EXPECT_EQ(epoch_at("/v1/epochs/held/verdict"), "3");
   EXPECT_EQ(epoch_at("/v1/epochs/held/statement"), "4");
