@@ -173,7 +173,7 @@ The rehearsal showed what starving looks like. With 120 relays on a core and epo
 
 ## What to do, in order of worth
 
-Nothing below has been built, so each gain is an estimate from these records.
+Nothing below had been built, so each gain is an estimate from these records. [Items 2, 3 and 5](serving-on-the-seal.md) have been since.
 
 | | Change | The measurement | Likely gain |
 |---|---|---|---|
