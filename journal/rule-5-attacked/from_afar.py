@@ -73,6 +73,7 @@ def ladder(
     km_per_ms: float = KM_PER_MS,
     hosts: float = 0,
     lonely_km: float = 0,
+    creep: float = 0,
     kicked: float = 0,
     dual_stack: float = 0,
     switch: float = 0,
@@ -86,6 +87,7 @@ def ladder(
     With `kicked` the base's machine is given up after so many epochs. With `switch`, `--versions 4` goes over to
     version 5 just before the liars come. If a share of the honest are `dual_stack`, the liars have only IPv6.
     With `lonely_km` and `--calm 0`, the escorts are truthful founders, and no honest relay is so near their base.
+    With `creep`, only two stones are enrolled at a time, so that short steps stay in one town. Half then come back.
     """
     world, steps = game.world, int(rungs)
     keys = escorts + stones * (steps - 1) + liars
@@ -122,6 +124,8 @@ def ladder(
             is_blinking = rung > 1 and epoch < blink
             game.play(event)
         helpers += [add(stones, rung)] if rung < steps else []
+        for n, ids in enumerate(helpers[1:] if creep else [], 1):
+            world.relays.enrolled[ids] = n >= rung - 1 if rung < steps else (steps - n) % 2 == 1
     game.version = 5 if switch else game.version
     liar, r = add(liars, steps), world.relays
     r.at[liar], lines[liar] = far[site_of[liar]], line
