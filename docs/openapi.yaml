@@ -865,7 +865,7 @@ components:
         objectors: {type: array, items: {type: string}, description: "If its town's objection kept it unverified, the witnesses who object."}
         history_from: {type: integer, description: The first of the 48 epochs that end with this one.}
         history:
-          description: Its findings in those epochs, as far as the node keeps them.
+          description: Its findings in those epochs, as far as the node's history has them.
           type: array
           items:
             additionalProperties: false

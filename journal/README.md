@@ -119,6 +119,7 @@ Each describes the code of its day.
 - [separate-machines](separate-machines.md): Runs on up to 937 machines, and version 3 with 30,000 relays on 500.
 - [where-the-time-goes](where-the-time-goes.md): The wait for a verdict on separate machines, phase by phase, and what to speed up next.
 - [scale](scale.md): Each target of scale beside its runs, and what stands in its way.
+- [node-memory](node-memory.md): What fills a large node's memory, explanations from the judging's notes, and a new node's download.
 - [large-node](large-node.md): A node's CPU, memory, disk and start at 30,000 relays and more.
 - [route-load](route-load.md): Whether strangers can take more of a node than it allows.
 - [node-cost](node-cost.md): What a volunteer's node costs.
