@@ -19,6 +19,7 @@ class EpochAtHand {
   }
 
   std::shared_ptr<const NodeView> view() const { return view_(); }
+  void keep_clear_of_the_close() const;  // Throws HttpError if a large network is about to be judged.
 
   template <typename Value>
   std::shared_ptr<const Value> shelved(std::shared_ptr<const Value> (*make)(const EpochAtHand&)) const {
@@ -27,10 +28,10 @@ class EpochAtHand {
 
   std::shared_ptr<const Network> network;
   const Archive& archive;
-  const Clock& clock;
   Epoch epoch;
 
  private:
+  const Clock& clock_;
   std::function<std::shared_ptr<const NodeView>()> view_;
   std::shared_ptr<AccountsShelf> shelf_;
   std::size_t relays_;

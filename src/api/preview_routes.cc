@@ -121,6 +121,7 @@ Json preview_json(const Prospect& prospect, const Preview& preview, const Verdic
 
 // Each part is read when it is needed, and dropped once it is not, since all of them at once are large.
 std::shared_ptr<const Survey> survey_of(const EpochAtHand& at_hand) {
+  at_hand.keep_clear_of_the_close();
   auto context = std::make_unique<Context>(at_hand.network, at_hand.read<State>(Table::kState, "state"));
   if (!context->takes_reports()) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "this program does not know the epoch's rules");
@@ -143,8 +144,8 @@ Worker::Work preview_work(const Call& call, Epoch epoch, const Prospect& prospec
     throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is incomplete", epoch.value);
   }
   return [at_hand = EpochAtHand(call, epoch), prospect, pings] {
-    setpriority(PRIO_PROCESS, 0, kPreviewNiceness);  // On Linux, of this thread alone.
-    const std::shared_ptr<const Survey> survey = at_hand.shelved(survey_of);
+    const std::shared_ptr<const Survey> survey = at_hand.shelved(survey_of);  // Other chores wait for this.
+    setpriority(PRIO_PROCESS, 0, kPreviewNiceness);                           // On Linux, of this thread alone.
     try {
       const Preview preview = preview_of(*survey, prospect, pings_to(*survey, pings));
       return std::make_shared<const HttpResponse>(json_response(preview_json(prospect, preview, survey->verdict)));

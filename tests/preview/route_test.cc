@@ -98,7 +98,7 @@ TEST_F(PreviewRoute, ALargeNetworksCloseEndsBeforeACommandStopsAsking) {
   constexpr int kAttemptsOfACommand = 60;
   view.roster_size = 100'000;
   view.closes_at = WallTime{Seconds{3600}};
-  for (const std::string file : {"explanation?relay=a", "groups.csv", "round-trips.csv"}) {
+  for (const std::string file : {"explanation?relay=a", "groups.csv", "round-trips.csv", "preview?lat=50&lon=8"}) {
     Api fresh({chain.network, chain.archive, clock, [this] { return std::make_shared<const NodeView>(view); }},
               Audience::kPublic);
     clock.time.wall = view.closes_at - Seconds{159};
