@@ -56,19 +56,19 @@ A model that wrote none of this made 842 random changes of an inventory, killed 
 
 ```
 adoption,attacker,colluding,safe,verified,least,accepted,most,countries
-5,2,0.400,90.5,87.1,65.8,1.5,23.0,72.9
-10,2,0.200,97.6,93.2,86.7,0.1,2.5,79.7
-10,5,0.500,85.7,87.5,46.3,2.3,36.1,76.4
-20,2,0.100,97.6,95.0,90.9,0.0,1.5,84.3
-20,5,0.250,100.0,94.3,87.3,0.0,0.2,82.2
-20,10,0.500,88.1,89.1,47.8,1.8,41.5,78.4
-35,2,0.057,100.0,96.1,91.5,0.0,0.0,88.2
-35,5,0.143,97.6,95.7,91.1,1.1,44.5,86.7
-35,10,0.286,97.6,94.4,84.5,0.1,3.1,85.0
-70,2,0.029,100.0,96.6,93.6,0.0,0.0,91.2
-70,5,0.071,100.0,96.2,91.4,0.0,0.4,90.1
-70,10,0.143,100.0,95.8,90.2,0.0,0.2,89.1
-100,2,0.020,100.0,96.9,92.6,0.0,0.5,92.2
-100,5,0.050,97.6,96.7,90.1,0.1,2.1,91.7
-100,10,0.100,100.0,96.4,91.6,0.0,0.4,90.5
+5,2,0.400,85.7,89.7,79.7,1.8,20.5,74.8
+10,2,0.200,95.2,93.9,86.8,0.2,4.0,80.3
+10,5,0.500,83.3,89.4,58.2,5.6,96.7,77.2
+20,2,0.100,97.6,95.6,90.9,0.2,9.0,85.3
+20,5,0.250,95.2,95.2,89.8,0.1,3.1,83.3
+20,10,0.500,78.6,90.7,42.1,5.5,67.3,80.0
+35,2,0.057,95.2,96.6,91.0,0.3,8.0,88.9
+35,5,0.143,95.2,96.2,92.0,1.5,56.5,87.6
+35,10,0.286,95.2,95.3,87.4,0.4,7.9,86.0
+70,2,0.029,97.6,97.1,94.0,0.1,5.4,91.8
+70,5,0.071,95.2,96.7,91.4,0.1,1.8,91.0
+70,10,0.143,95.2,96.5,93.1,0.2,3.6,90.0
+100,2,0.020,97.6,97.3,92.8,0.1,2.5,92.4
+100,5,0.050,95.2,97.0,90.5,0.3,8.9,92.2
+100,10,0.100,97.6,96.9,92.1,0.3,9.5,91.4
 ```
