@@ -1,7 +1,6 @@
 #include "roster/absence.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace driftway {
 namespace {
@@ -28,10 +27,9 @@ Bitmap excused_regulars(const Bitmap& regulars, const Roster& roster) {
   std::erase_if(away, [&](std::uint32_t relay) { return last_report(relay) >= attended; });
   std::ranges::stable_sort(away, {}, last_report);
   const std::size_t beyond = away.size() - std::min(away.size(), places * kAwayWithoutExcusePercent / 100);
+  away.resize(std::min(beyond, places * kMostExcusedPercent / 100));
   Bitmap excused;
-  for (const std::uint32_t relay : std::views::take(away, std::min(beyond, places * kMostExcusedPercent / 100))) {
-    excused.add(relay);
-  }
+  for (const std::uint32_t relay : away) excused.add(relay);
   return excused;
 }
 
