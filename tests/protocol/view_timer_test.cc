@@ -73,6 +73,14 @@ TEST_F(ViewTimerTest, ASlowQuorumLengthensViewsUntilItIsQuickAgain) {
   EXPECT_EQ(time_to_give_up(), outbox.timeouts.view_timeout(view));
 }
 
+TEST_F(ViewTimerTest, AQuickViewThatIsNotGivenUpShowsThatASlowRoundIsOver) {
+  time_to_give_up();
+  end_view_after(Seconds{29});
+  EXPECT_FALSE(timer.has_run_out(view));
+  end_view_after(outbox.timeouts.hedge);
+  EXPECT_EQ(time_to_give_up(), outbox.timeouts.view_timeout(view));
+}
+
 TEST_F(ViewTimerTest, AnOutageLengthensNoViewAndADiskNoneBeyondTwoMinutes) {
   time_to_give_up();
   end_view_after(Seconds{600});

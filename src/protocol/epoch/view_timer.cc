@@ -14,8 +14,10 @@ constexpr int kRoundsInAView = 5;
 
 }  // namespace
 
-// A round that outlasts the longest view was an outage, which says nothing of the next.
+// A round that outlasts the longest view was an outage, which says nothing of the next. Nor is a round longer than
+// a whole view, which no leader can make quicker than the quorum is.
 void ViewTimer::restart() {
+  if (const auto began = view_began()) last_round_ = std::min<Milliseconds>(last_round_, outbox_.now.steady - *began);
   view_began_.reset();
   if (!gave_up_at_) return;
   const Milliseconds round = outbox_.now.steady - *std::exchange(gave_up_at_, {});
