@@ -117,6 +117,7 @@ Each describes the code of its day.
 - [large-losses](large-losses.md): Losing a quarter of the relays or more, and over 15% colluding.
 - [large-rosters](large-rosters.md): A live network of 90,000 relays.
 - [separate-machines](separate-machines.md): Runs on up to 937 machines, and version 3 with 30,000 relays on 500.
+- [full-size](full-size.md): The close on 23,000 simulated nodes, what each change gained, and what stands before the floor.
 - [where-the-time-goes](where-the-time-goes.md): The wait for a verdict on separate machines, phase by phase, and what to speed up next.
 - [scale](scale.md): Each target of scale beside its runs, and what stands in its way.
 - [node-memory](node-memory.md): What fills a large node's memory, explanations from the judging's notes, and a new node's download.

@@ -1,7 +1,7 @@
 # The close on 23,000 nodes
 
 Real networks have 1.3 relays to a machine, so 30,000 relays are 23,000 nodes, or 90 for each seat. No run had more than 500.
-Simulated at that size, **99% of the nodes served a spoiled epoch's verdict after 11.8 s. They now do after SEEDS, against a floor of 2.5.** The target was 7 s, and the goal of 4.5 s is missed.
+Simulated at that size, **99% of the nodes served a spoiled epoch's verdict after 11.8 s. They now do after 5.5 to 5.6 s, against a floor of 2.5.** The target was 7 s, and the goal of 4.5 s is missed.
 
 Every figure here charges 1.3 s for one judging at 30,000 relays, and 50 µs for each message. Times are seconds from the close.
 
@@ -74,10 +74,12 @@ A step's messages to one link now take one write, so a vote and the news that fo
 
 | | Seeds | Before | Now, at 99% | View | Floor |
 |---|---|---|---|---|---|
-| 23,000 nodes, spoiled | 3, and 1 before | 11.8 | SEEDS | The first live leader's | 2.5 |
-| 2,000 nodes, and colluders send their lists | 1 | | LIST | LISTVIEW | 2.4 |
+| 23,000 nodes, spoiled | 2, and 1 before | 11.8 | 5.5, 5.6 | The first live leader's | 2.5 |
+| 2,000 nodes, and colluders send their lists | 1 | | **9.5** | The first live leader's, which was the fourth | 2.4 |
 | 2,000 nodes, calm | 1 | | 1.5 | The first | 0.7 |
 | 100,000 relays on 5,000 nodes, spoiled, with 4.5 s for a judging | 1 | | 12.8 | The first live leader's | 6.6 |
+
+**Colluders do more harm if they list.** One who then leads is waited for, and that run's proposal came at 4.9 s. Its block took 2.1 s, since the turns of silent listers lapse. So the target of 7 s holds for silent seats, and not where a colluder lists and leads, as one can in about one epoch of seven.
 
 The full ratio at 100,000 relays is 77,000 nodes, which did not fit. Their flood would have one or two more hops, of about 0.5 s each.
 At 30,000 relays the baseline lost no view either, so this model does not show the losses that a model's earlier runs had on lines of 1 Mbit/s.
