@@ -124,6 +124,10 @@ std::optional<Reason> Evidence::find_bar(std::uint32_t relay) const {
   if (asked == 0 || 4 * asked < std::ssize(draw.schedule.partners_of({relay}))) return Reason::kTooFewWitnesses;
   // Colluders can report answers from the dead, and after a large loss they are over a sixth of those who ask.
   if ((has_filed ? 6 : 2) * answered < asked) return Reason::kOffline;
+  // If reports are missing, too few accusers may be left to reject a claim. An outage must not get it verified.
+  const auto has_timed = [](const Timing& timing) { return timing.theirs.answered(); };
+  if (2 * accusers >= kAccusers && 3 * accusers > 2 * count_strangers(relay, has_timed))
+    return Reason::kTooFewWitnesses;
   if (subjects[relay].is_resting()) return Reason::kTooFewWitnesses;
   return std::nullopt;
 }

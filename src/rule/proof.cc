@@ -12,6 +12,7 @@ constexpr std::int32_t kTellingKm = 300;    // From farther off, a usual route i
 constexpr std::int32_t kDirectKm = 200;     // Beyond it, honest towns often have only a roundabout route.
 constexpr Ticks kLeeway = 5 * kMs / 2;      // Between a town's best route to a relay and its usual one.
 constexpr std::int32_t kFirstLineKm = 400;  // The line that other towns allow a newcomer, as a reach.
+constexpr std::int32_t kSameSpotKm = 16;
 constexpr Ticks kSlowestLine = 30 * kMs;
 
 // What a witness who agrees counts, where one who does not counts -1. So a first proof takes a third of them, and a
@@ -96,10 +97,10 @@ bool Proof::is_heard(std::uint32_t relay, const Timing& timing) const {
 
 std::int32_t Proof::within_km(std::uint32_t relay, const Timing& timing) const {
   if (!is_heard(relay, timing)) return kFalseKm;
-  // Friends could walk a first proof from town to town, so it takes a far tighter anchor than the bound needs.
+  // Friends could walk a first proof away step by step, so it takes a far tighter anchor than the bound needs.
   const bool is_first = !evidence_->record(relay).anchor;
-  const bool leaves_town = is_first && evidence_->town_of(timing.partner) != evidence_->town_of(relay);
-  if (timing.km * (is_first ? kFirstCarriage : 1) + slack_km_[timing.partner] * (leaves_town ? 2 : 1) >= kFalseKm)
+  const bool is_a_step = is_first && timing.km > kSameSpotKm;
+  if (timing.km * (is_first ? kFirstCarriage : 1) + slack_km_[timing.partner] * (is_a_step ? 2 : 1) >= kFalseKm)
     return kFalseKm;
   return timing.km + evidence_->curve.reach_km(timing.theirs);
 }

@@ -518,6 +518,17 @@ TEST(Rejection, TakesMoreStrangersThanCouldCollude) {
   EXPECT_LE(rejected, 5) << "of 17,000, where 1.2 are expected, and 11 if 7 strangers did";
 }
 
+TEST(Rejection, LapsesIntoNoProofWhenReportsAreMissing) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(200, kFrankfurt);
+  const auto liars = toy.add_liars(6, kNewYork, kFrankfurt);
+  toy.tamper = [](std::uint32_t from, std::uint32_t, RoundTrip time) { return from < 60 ? RoundTrip{} : time; };
+  for (int epoch = 0; epoch < 5; ++epoch) {
+    toy.play();
+    EXPECT_EQ(toy.verified(liars), 0);
+  }
+}
+
 TEST(Rejection, CatchesALiarWhoAddsNoDelay) {
   Toy toy(*hostile_weights().front());
   toy.add_honest(200, kFrankfurt);
