@@ -98,6 +98,18 @@ TEST_P(LostDisksWithoutSeats, OfHalfTheRelaysPauseTheLogOnlyUntilTheOldOnesRetur
   EXPECT_GT(scene.open_epoch(), Epoch{3});
 }
 
+// The spares have drawn tickets, and are gone. Version 4 has gone on with those.
+TEST_P(LostDisksWithoutSeats, ThatComeBackInPlaceOfTheirSparesEndThePauseForGood) {
+  scene.simulation.run_for(Seconds{5});
+  std::map<Machine*, Disk> old;
+  for (Machine* node : std::span(others).first(15)) old[node] = node->disk;
+  lose_in_this_epoch(0, 15);
+  ASSERT_EQ(scene.open_epoch(), Epoch{GetParam() == 4 ? 3U : 2U});
+  for (const auto& [node, disk] : old) scene.faults.lose_disk(*node, Loss::kRolledBack, disk);
+  scene.simulation.run_for(5 * scene.simulation.shape.epoch_length);
+  EXPECT_GE(scene.open_epoch(), Epoch{7});
+}
+
 TEST_P(LostDisksWithoutSeats, OfHalfTheRelaysInOneEpochStopNothing) {
   lose_in_this_epoch(0, 10);
   scene.simulation.run_for(kTimeToHeal);

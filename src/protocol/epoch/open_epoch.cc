@@ -350,6 +350,7 @@ void OpenEpoch::publish_lists(const Bitmap& seats) {
   journal_.keep_pooled(Section::kChanges, named);
   // If the epoch was open in time for others, f + 1 of them are in any quorum of lists, and name its timely reports.
   if (cutoff_.opened_too_late() && !reporter_.others_are_reporting()) list.reports = {};
+  if (promises_.were_overdue()) guard_.leave_out_takeovers(list);
   journal_.keep_pooled(Section::kReports, list.reports);
   journal_.keep_pooled(Section::kNonces, list.nonces);
   publisher_.publish_from(seats, {Kind::kList}, Purpose::kList, list);

@@ -147,6 +147,7 @@ void Promises::advance(bool is_closed) {
       count_pledges();
     }
   }
+  were_overdue_ = were_overdue_ || (!passes_gate_ && has_waited(timeouts.overdue));
   if (!has_pledged_again_ && has_waited(timeouts.long_overdue) && !is_behind()) {
     has_pledged_again_ = true;
     send_bare_pledges(pledgers() - pool_.held(kPledges));

@@ -53,6 +53,7 @@ class Promises {
     return closed_at_ && outbox_.due(*closed_at_ + since_the_close);
   }
   bool passes_gate() const { return passes_gate_; }
+  bool were_overdue() const { return were_overdue_; }
   std::uint32_t pledged_percent() const;  // As the gate counts, with the excused.
   std::uint32_t signed_percent() const { return percent_of(pledged_); }
 
@@ -82,6 +83,7 @@ class Promises {
   Bitmap excused_;  // Looked up only if the reports have not been enough.
   bool has_new_pledges_ = false;
   bool passes_gate_;
+  bool were_overdue_ = false;
   std::optional<SteadyTime> closed_at_;
   bool has_pledged_early_ = false;
   bool has_pledged_the_rest_ = false;

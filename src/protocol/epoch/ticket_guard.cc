@@ -182,6 +182,14 @@ void TicketGuard::draw() {
   publisher_.publish(kTickets, std::move(parts));
 }
 
+void TicketGuard::leave_out_takeovers(List& list) const {
+  for (const std::uint32_t slot : pool_.held(kTickets).members()) {
+    if (slot >= ticket_slots(context_.state) || !is_a_new_stores(*pool_.find(kTickets, slot))) continue;
+    list.nonces.remove(slot);
+    if (const auto relay = context_.relay_with(signer_of_ticket(context_, slot))) list.reports.remove(relay->value);
+  }
+}
+
 // The demand grows only with the store's own reclaims, or colluders could spoil a view with each of theirs.
 bool TicketGuard::objects_to(const Block& valid_block) {
   const Bitmap reclaims = reclaims_among(context_, pool_.held(kTickets));

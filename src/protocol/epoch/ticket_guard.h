@@ -49,6 +49,11 @@ class TicketGuard {
   std::string reason_to_pause() const;    // Empty unless the epoch waits for seats that may have lost votes.
   bool has_lost_its_quorum() const;       // The seats that hold their tickets are none.
 
+  // For an epoch that has waited for pledges. Old disks may have ended that in place of their spares, and must keep
+  // their tickets. A key without a seat cannot reclaim its own, and its spare's report would outdate it. A new disk
+  // that stays draws again.
+  void leave_out_takeovers(List& list) const;
+
   bool objects_to(const Block& valid_block);  // Whether it would cost seats their tickets.
 
   // Each holds all the seats back if it shows a free one's signature on something that the node has no record of.
