@@ -81,13 +81,13 @@ TEST_F(ViewTimerTest, AQuickViewThatIsNotGivenUpShowsThatASlowRoundIsOver) {
   EXPECT_EQ(time_to_give_up(), outbox.timeouts.view_timeout(view));
 }
 
-TEST_F(ViewTimerTest, AnOutageLengthensNoViewAndADiskNoneBeyondTwoMinutes) {
+TEST_F(ViewTimerTest, AnOutageLengthensNoViewAndADiskNoneBeyond100Seconds) {
   time_to_give_up();
   end_view_after(Seconds{600});
   EXPECT_EQ(time_to_give_up(), outbox.timeouts.view_timeout(view));
   end_view_after({});
   disk.takes = Seconds{600};
-  EXPECT_EQ(time_to_give_up(), Seconds{120});
+  EXPECT_EQ(time_to_give_up(), Seconds{100});
 }
 
 TEST_F(ViewTimerTest, AMemberWithALongWaitGivesUpOnceMoreThanFSeatsHave) {

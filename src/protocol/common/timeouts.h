@@ -33,7 +33,8 @@ struct Timeouts {
   Milliseconds longest_refusal =
       share(6, Seconds{600}, Seconds{1});  // Before a node that has no room is dialled again.
   Milliseconds first_view = share(4, Seconds{4}, Seconds{1});
-  Milliseconds longest_slow_view = share(8, Seconds{120});  // To which slow disks or lines can lengthen one.
+  // To which slow disks or lines can lengthen one. A short outage can too, and the log must go on two minutes after it.
+  Milliseconds longest_slow_view = share(8, Seconds{100});
   Milliseconds leaders_patience = first_view / 4;  // For fuller lists, or for the votes that finalize an earlier view.
   Milliseconds overdue = 2 * first_view;           // From the close. Then members that lack links ask for go-betweens.
   Milliseconds long_overdue{60'000};
