@@ -188,6 +188,7 @@ def outposts(
     line: float = 0,
     report_ms: float = 0,
     silent_km: float = 0,
+    mute: float = 0,
     movers: float = 0,
     friends_leave: float = 0,
     founders: float = 0,
@@ -197,7 +198,7 @@ def outposts(
 
     Friends run in the town, and each claims a spot `friends_km` from the liars'. The liars may be `silent_km` around,
     or add a `line`. `movers` have a machine in the town at first, and give it up with their friends' after 10 epochs.
-    With `founders` all come before the first epoch, so use `--calm 0`.
+    With `founders` all come before the first epoch, so use `--calm 0`. A share are `mute`, and file no report.
     """
     world, atlas = game.world, game.world.atlas
     sites = sites_of(world, (near_km, far_km), (1, most), int(friends + liars))
@@ -232,6 +233,7 @@ def outposts(
         floor = apart / km_per_ms + line + r.line[a] + r.line[b]
         posed = np.where((is_liar[a] | is_liar[b]) & is_mixed, np.maximum(posed, floor), posed)
         posed[(is_liar[a] | is_liar[b]) & is_mixed & (apart < silent_km)] = np.inf
+        posed[(is_liar & (world.rng.random(len(r)) < mute))[a]] = np.nan
         return np.where(r.colludes[a] | r.colludes[b], posed, ms)
 
     r.enrolled[liar] = movers or founders

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import from_afar
 import numpy as np
+import posing
 import refusals
 import search
 import ways_in
@@ -57,6 +58,8 @@ ATTACKS: dict[str, tuple[Callable[..., Epochs], dict[str, float]]] = {
     "quick-routes": (ways_in.quick_routes, {}),
     "backhaul": (search.one_plan, BACKHAUL),
     "plan": (search.one_plan, {}),
+    "pose": (posing.one_pose, {}),
+    "pose-search": (posing.search, {}),
     "search": (search.search, {}),
 }
 
