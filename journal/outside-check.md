@@ -184,3 +184,43 @@ A report that a program signs outside its node can pledge, whatever the node has
 
 `verify.py` followed real restarts at its first try. It cannot follow one from the last epoch of version 4, since that electorate is defined only in the source, and it fails closed there.
 The manual left open whether candidates are cut before or after the shuffle, and its steps overshot the receipt of an orphan that began a term by a record. Both are now said.
+
+## Serving on the seal, and the smaller gate
+
+A model that wrote none of the product added four scenarios, and a client that asks for tables just after each close. The builds had `-O1`. Two or three scenarios shared as many cores, on a machine with a load of 50 to 160.
+No run showed a fork, a second verdict, a table that went back or a lost `saved`.
+
+| Commit | Scenarios | Result |
+|---|---|---|
+| 8dc37a4c | `restart-at-switch`; the 13 scripts of 0.4.0's faults | Passed |
+| 8dc37a4c | `on-the-seal`, before nodes served on the seal | Failed as it must: no node started with only a table. |
+| d02b1afe | `on-the-seal`, `restart-on-the-seal` | Passed, with 43 starts that had a table and not its epoch |
+| f4541659 | `switch`, `everything`, `machines` | Passed. All 61 plants were caught. |
+| 935861f1 | `restart-returns` | Passed |
+| 935861f1 | `restart-crashes` | **Failed.** Ten kills used up a mirror's monthly cap, since each start was charged an hour. Mended. |
+| 935861f1 | `pledges` | **Failed.** [Old disks that returned stopped the log for good](bugs/old-disks-lose-their-tickets-to-their-spares.md). Its other steps then passed by themselves. |
+| f5e1d2f7 | `disks`, `thin-lines`, `restart-on-the-seal`, `liars-upgrade` | Passed |
+| f5e1d2f7 | `lost-provider` | **Failed** in epochs 1 and 2, from load. Judging took 1.8 s there, and 14 ms when the same build ran again on three cores of its own, which passed. |
+| f5e1d2f7 | `on-the-seal`, seed 2 | **Failed: it verified a claim in Sydney from Frankfurt.** With a quarter of the reports missing, three lying founders had too few accusers, and proved each other. Mended. |
+| f5e1d2f7 | `liars-everything` | **Failed** by the check's own error, below. |
+| ee2312d1 | `liars-everything` | **Failed.** It emptied the stores of 40% of the relays at once, beside the clients' silent 3%, and [the log stopped for good](bugs/lost-disks-without-seats-stop-the-log.md). |
+
+- **`held`.** The excuse after an orphan now needs a store that began empty and has shown no other verdict. A plant covers the old store that it let through.
+- **A cut directory.** The history check took `directory_size` as its sign that nodes had kept the whole file, and version 5 states none there. It now demands that every node says so in its status. Nobody else has checked that change.
+- **Spare nodes.** The history check took away all nodes whose seats could be spared. It now also leaves 60% of the relays, as version 5 assumes. That is **less strict** than what 0.4.0 passed, most of all in `liars-recovery`. Nobody else has checked it.
+- **`verify.py`** derives the electorate of version 5's first state. It agreed with the node on 400 random rosters.
+- **Fifteen minutes** cannot hold the whole check. `full-everything` alone plays for 21 minutes on 22 cores, and the campaign fills 32 cores for 15. So `release-check` has three rounds.
+
+### From the manual alone
+
+The same model installed the C library, the npm package, the crate and the Python package, and picked relays from a running network of 300. It renewed a checkpoint that it had dated back two years, by hosts and by a key, and by hosts also in Chromium through the HTTPS recipe.
+It explained an export with no network, read 18 epochs in pandas and DuckDB, changed a fleet of four static nodes while they ran, and ran a mirror into its cap. In 842 runs of `init --fleet` on random inventories, and 301 more that it tried to kill, no key changed.
+
+| What failed | Cause |
+|---|---|
+| npm's git URL | npm drops the path unless the URL has a whole commit hash. |
+| `rust/package` after the C guide | Both used one build folder, with different generators. |
+| Either pin, with the static library | It takes neither HTTPS nor a host's name. The guide now says so. |
+| Tor's cookie in a folder with an accent | The control port writes C escapes. |
+
+skopeo and umoci took the image. It was not run, since crun refused the machine's cgroups.

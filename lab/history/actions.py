@@ -13,6 +13,7 @@ from namespace import Namespace
 
 Steps = Iterator[None]
 PRELOADED = ("libdriftway_clock_shift.so", "libdriftway_slow_sync.so")
+PLEDGED_SHARE = 0.6
 SETTING = struct.Struct("qq")  # What such a library is to do, and how often it has done it.
 
 
@@ -60,11 +61,18 @@ def cut(
 
 
 def spare_nodes(cluster: Cluster, most: int) -> list[int]:
-    """As many honest nodes as the present committee can do without."""
+    """As many honest nodes as the present committee can do without, while 60% of the founders pledge to it."""
     seats = [len(status["seats"]) for status in cluster.statuses()]
+    relays = [len(node["relays"]) for node in cluster.cast]
     willing = cluster.honest if cluster.stalls else cluster.nodes
-    left = sum(seats[node] for node in willing) - verify.quorum(cluster.seats)
-    return [node for node in sorted(cluster.honest, key=seats.__getitem__) if (left := left - seats[node]) >= 0][:most]
+    spare_seats = sum(seats[node] for node in willing) - verify.quorum(cluster.seats)
+    spare_relays = sum(relays[node] for node in willing) - PLEDGED_SHARE * cluster.plan["relays"]
+    spare = []
+    for node in sorted(cluster.honest, key=seats.__getitem__):
+        spare_seats, spare_relays = spare_seats - seats[node], spare_relays - relays[node]
+        if min(spare_seats, spare_relays) >= 0:
+            spare.append(node)
+    return spare[:most]
 
 
 def preload(cluster: Cluster) -> None:

@@ -17,8 +17,9 @@ def cut_directories_short(cluster: Cluster, operators: Operators) -> None:
     epoch, rows = cluster.await_fresh_epoch(), len(operators.directory) * 2 // 9
     operators.write_directories(rows)
     cluster.await_epoch(epoch.number + 1, 2 * cluster.length + cluster.plan["deadline_seconds"])
+    have_kept = ["keeps the last good directory" in str(status.get("troubles")) for status in cluster.statuses()]
     operators.write_directories()
-    if cluster.get(0, f"/v1/epochs/{epoch.number}/verdict.json").get("directory_size") != len(operators.directory):
+    if not all(have_kept):
         raise Stuck("the nodes did not keep the whole directory")
 
 

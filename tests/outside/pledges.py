@@ -93,6 +93,6 @@ def give_the_old_committee_doubles(net: Nodes, dice: Random) -> None:
 
 
 def steps(net: Nodes) -> Iterator[None]:
-    for step in (lose_disks_in_waves, stay_away, give_the_old_committee_doubles, return_old_disks):
+    for step in (lose_disks_in_waves, stay_away, return_old_disks, give_the_old_committee_doubles):
         step(net, net.dice)
         yield
