@@ -74,7 +74,7 @@ A step's messages to one link now take one write, so a vote and the news that fo
 
 | | Seeds | Before | Now, at 99% | View | Floor |
 |---|---|---|---|---|---|
-| 23,000 nodes, spoiled | 2, and 1 before | 11.8 | 5.5, 5.6 | The first live leader's | 2.5 |
+| 23,000 nodes, spoiled | 3, and 1 before | 11.8 | 5.5, 5.6, 5.5 | The first live leader's | 2.5 |
 | 2,000 nodes, and colluders send their lists | 1 | | **9.5** | The first live leader's, which was the fourth | 2.4 |
 | 2,000 nodes, calm | 1 | | 1.5 | The first | 0.7 |
 | 100,000 relays on 5,000 nodes, spoiled, with 4.5 s for a judging | 1 | | 12.8 | The first live leader's | 6.6 |
