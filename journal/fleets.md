@@ -49,26 +49,3 @@ By the arithmetic, it now takes five providers with 64 addresses each to empty t
 
 Of 65 variants of an inventory as spreadsheets and people save it, 33 gave the same result, and 32 were refused with the line and the cause. None was misread.
 A model that wrote none of this made 842 random changes of an inventory, killed 301 of the runs, and lost no key. It found that a folder was renamed before the checks that could refuse the run.
-
-## The whole table of adoption
-
-[rollout.md](../docs/rollout.md) shows some of these rows.
-
-```
-adoption,attacker,colluding,safe,verified,least,accepted,most,countries
-5,2,0.400,85.7,89.7,79.7,1.8,20.5,74.8
-10,2,0.200,95.2,93.9,86.8,0.2,4.0,80.3
-10,5,0.500,83.3,89.4,58.2,5.6,96.7,77.2
-20,2,0.100,97.6,95.6,90.9,0.2,9.0,85.3
-20,5,0.250,95.2,95.2,89.8,0.1,3.1,83.3
-20,10,0.500,78.6,90.7,42.1,5.5,67.3,80.0
-35,2,0.057,95.2,96.6,91.0,0.3,8.0,88.9
-35,5,0.143,95.2,96.2,92.0,1.5,56.5,87.6
-35,10,0.286,95.2,95.3,87.4,0.4,7.9,86.0
-70,2,0.029,97.6,97.1,94.0,0.1,5.4,91.8
-70,5,0.071,95.2,96.7,91.4,0.1,1.8,91.0
-70,10,0.143,95.2,96.5,93.1,0.2,3.6,90.0
-100,2,0.020,97.6,97.3,92.8,0.1,2.5,92.4
-100,5,0.050,95.2,97.0,90.5,0.3,8.9,92.2
-100,10,0.100,97.6,96.9,92.1,0.3,9.5,91.4
-```
