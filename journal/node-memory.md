@@ -42,7 +42,21 @@ Sizes are from the profile or from the structures, since runs of the whole diffe
 | Reading and hashing a state no longer count against the line's ration, and are done once. | A new node from 65 s to 59.5 |
 | A helper that refused is asked again. | To 57.8 s. The line is then full but for 10 s. |
 
-The runs beside release 0.4.0 are in [the manual](../docs/performance.md#a-node).
+## Whole runs
+
+All ran on two cores of a machine with a load of 50 to 170, before the rule's last fit. Those at 30,000 shared one core with their crowd and with the larger runs, at a lower priority.
+[The manual](../docs/performance.md#a-node) has the last ones. Three alternating pairs did not fit: release 0.4.0 ran once at 100,000, and its crowd fell behind before the restart. Its figures there are of the routes alone.
+
+| Build | Relays | Peak with every route, MB | Explanation after them, s | New node, s |
+|---|---|---|---|---|
+| With notes, and the lock | 100,000 | 666 | 2.8 | 65 |
+| With small accounts, and the ration mended | 100,000 | 591 | 5.3 | 59.5 |
+| With helpers asked again | 100,000 | 637 | 5.1 | 57.8 |
+| The same | 30,000 | 276 | 2.3 | 26 |
+| With the pause around the close | 100,000 | 612 | 4.0 | 58.6 |
+
+So at 100,000 memory misses its target by a little, and the other two rows meet theirs with no margin. The last peak was an old epoch's explanation, which runs the whole rule.
+Version 5's states are 2.7 MB as differences, against 1.0, so a node's disk fills faster. That was seen in two epochs only, and nothing was done about it.
 
 ## What failed, or was not built
 
