@@ -7,7 +7,8 @@ namespace driftway {
 namespace {
 
 // An explanation does not need the history, so one that cannot be read only shortens its past.
-void add_past(const history::Index& index, Epoch epoch, Account& account) {
+void add_past(const Call& call, Epoch epoch, Account& account) {
+  const history::Index& index = *call.sources.history;
   const Finding& finding = account.finding;
   if (finding.status != Status::kVerified) account.spell = {finding.status, epoch, Spell::Before::kNotKept};
   try {
@@ -16,6 +17,8 @@ void add_past(const history::Index& index, Epoch epoch, Account& account) {
   } catch (const Error&) {
     account.history.clear();
   }
+  const Gaps gaps = call.gaps();  // The history may have yet to learn of a restart.
+  std::erase_if(account.history, [&](const PastFinding& past) { return gaps.that_skips(past.epoch) != nullptr; });
   account.history.push_back({epoch, finding.status, finding.reason, finding.score_percent, finding.basis});
 }
 
@@ -23,7 +26,7 @@ HttpResponse render(const Call& call, Epoch epoch, const std::string& name) {
   const Statement statement = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement;
   const std::shared_ptr<const EpochAccounts> accounts = statement.complete ? accounts_of(call, epoch) : nullptr;
   return json_response(explanation_json(call.genesis().audit.model, statement, accounts.get(), name,
-                                        [&](Account& account) { add_past(*call.sources.history, epoch, account); }));
+                                        [&](Account& account) { add_past(call, epoch, account); }));
 }
 
 HttpResponse explanation(const Call& call) {
