@@ -31,8 +31,8 @@ DRIFTWAY_WIDEST ByPartner<Sighting> sightings_of(const Hearing& hearing, std::sp
   std::size_t heard = 0;
   for (std::int32_t column = 0; const Timing timing : timings) {
     keys[heard] = timing.slower().units << 8 | column++;
-    heard += hearing.proof.is_believed(timing.partner) &
-             (timing.theirs.answered() && (timing.own.answered() || !timing.beats_light()));
+    const bool is_sound = timing.theirs.answered() && (timing.own.answered() || !timing.beats_light());
+    heard += is_sound && hearing.proof.is_believed(timing.partner) ? 1 : 0;
   }
   keys[heard] = INT32_MAX;
   // For so few, counting the lesser keys in vector code is several times as quick as a sort.
