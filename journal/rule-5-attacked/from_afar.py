@@ -87,7 +87,7 @@ def ladder(
     With `kicked` the base's machine is given up after so many epochs. With `switch`, `--versions 4` goes over to
     version 5 just before the liars come. If a share of the honest are `dual_stack`, the liars have only IPv6.
     With `lonely_km` and `--calm 0`, the escorts are truthful founders, and no honest relay is so near their base.
-    With `creep`, only two stones are enrolled at a time, so that short steps stay in one town. Half then come back.
+    With `creep`, only two stones are enrolled at a time, and one in so many comes back for the liars.
     """
     world, steps = game.world, int(rungs)
     keys = escorts + stones * (steps - 1) + liars
@@ -125,7 +125,7 @@ def ladder(
             game.play(event)
         helpers += [add(stones, rung)] if rung < steps else []
         for n, ids in enumerate(helpers[1:] if creep else [], 1):
-            world.relays.enrolled[ids] = n >= rung - 1 if rung < steps else (steps - n) % 2 == 1
+            world.relays.enrolled[ids] = n >= rung - 1 if rung < steps else (steps - n - 1) % creep == 0
     game.version = 5 if switch else game.version
     liar, r = add(liars, steps), world.relays
     r.at[liar], lines[liar] = far[site_of[liar]], line
