@@ -17,7 +17,28 @@ So doubt cost more than slow lines did, and the network next to nothing. Most sp
 
 ## Results
 
-[accuracy.md](../docs/accuracy.md) has the figures.
+Honest verified / false claims accepted, in %, as the mean of each case's worst epoch, on seeds from 7700000 with the RIPE Atlas anchors.
+
+| Cases | Version 4 | From nothing, `8e2df2fb` | Fitted on, `4a234533`, which we ship | Aim |
+|---|---|---|---|---|
+| `usual` | 95.6 / 1.5 | 96.9 / 0.3 | 97.0 / 0.1 | 96.5 / 1 |
+| `running`, of which one case has an epoch with nobody verified | 93.3 / 0.2 | 94.3 / 1.6 | 94.3 / 0.2 | 96.5 / 0.5 |
+| Wild worlds | 91.6 / 1.9 | 94.6 / 0.1 | 94.8 / 0.4 | 95 / 1 |
+| `hard` and `sly` | 95.9 / 6.7 | 96.8 / 0.7 | 96.8 / 1.7 | 96 / 4 |
+| `lab/holdout` | 78.9 / 2.9 | 82.7 / 5.9 | 83.8 / 9.8 | 85 / 2 |
+| Scenarios that fail, of 329, where 88 of 321 did | | 94 | 97 | |
+
+**We meant to ship the fit from nothing, and changed our minds on seeing `lab/holdout`.** So that row is no longer held out. These are the % accepted by which we chose, on its seed 7700001 and the arena's 3100001, all behind the new proof:
+
+| Weights | `hub-to-edge` | `ghost-town` | `shuttle` | `anycast` | `quick` |
+|---|---|---|---|---|---|
+| From nothing | 25 | 90 | 37 | 1.7 | 1.4 |
+| The same, with a bar of 2 | 18 | 55 | 16 | | |
+| `2d0c56ca` | 0 | 0 | 5 | 97 | 8 |
+| That, after 4,000 more steps | 0.3 | 25 | 30 | 11 | 8 |
+| **And after 7,800 more** | 3 | 0 | 54 | 10 | 0.8 |
+
+Each fit has a hole of its own. Why the one from nothing trusts founders in empty places was not traced. `shuttle` probably pays for bridging a home's slow evening.
 
 ## The proof: each option
 
@@ -59,21 +80,25 @@ We ship a twentieth for tight anchors only, 15% for estranged witnesses only, an
 | Attack | Before | Mend | After, with the same weights |
 |---|---|---|---|
 | Small lies as stepping stones, to a claim 800 km from any machine | 97% accepted | No report beats the curve in an anchor. A first proof counts its distance three times, and an anchor a step twice. | 0 |
+| The same with one key to a stone, and one liar 430 km out. The network knew only crowds. | 70% accepted | For a first proof the anchor of a witness over 16 km off counts twice. Going by towns did not stop steps of 40 km, and cost 0.2 where 15% are founders. | 0 |
 | Two or three keys in each American town stall | 78% verified | Only halved towns lose their vote. | 96% |
 | A first proof from 500 km, then one friend renews it from 1,010 | 18% accepted, with a twentieth for all | A wide anchor still needs a fifth. | Not measured alone |
 | A far IPv6 address that is silent to whoever could catch it | 28% offered | If a fifth of the near object, other towns must place it. | 9.5%, with later weights |
 
 For IPv6 we first refused an address that was silent toward one side of its claim. That gave 4% on one seed and 26% on the next, since friends in a small town outvoted its honest.
-A chain of steps of 40 km still gets 640 km from its machine in a toy world.
+A relay with only IPv6 now needs a quarter of its region to have that family, and not a third. Where 30% have both and 10% only IPv6, that took the verified from 93.4% to 96.3%.
 
 ## The fit
 
-It is one run of `python3 -m lab.train`, from nothing.
+**No one command repeats the shipped weights.** They are `2d0c56ca`, with zeros for the new facts, after two runs of `python3 -m lab.train --rows 30000 --start FIT` with the anchors' routes, on 14 cores and behind drafts of this proof.
+The first had `--first-seed 1800000000 --steps 4000 --rates 0.002 0.0001`. The second had `--first-seed 1900000000 --steps 13000 --rates 0.002 0.00005`, and was stopped at step 7,800.
+
+The fit from nothing was `python3 -m lab.train --card` with the anchors' routes. It lost its card after step 11,000 of 20,000, and went on for 8,100 steps on cores with `--rows 48000 --first-seed 1100000000 --rates 0.0023 0.0001`. Commit f1385ae1 has its file.
 
 The lessons gained worlds of up to 100 epochs, providers that reach most others by a detour, lucky hosts, liars on several hosts who pose as direct routes, slandered newcomers, networks in which many have only IPv6, and studies with missing relays or pairs.
 The network has four more facts: how much of the main party is quick with a relay, the other party's vote, its town's dissenters, and its anchor's width.
 
-Going on from the old weights lost. These are 420 lessons that no fit had met, of up to 3,000 relays:
+On the lessons themselves, going on from the old weights lost, which misled us. These are 420 lessons that no fit had met, of up to 3,000 relays:
 
 | Weights | Relays learned from, in millions | Loss | Lessons that accept over 10% |
 |---|---|---|---|
@@ -81,3 +106,8 @@ Going on from the old weights lost. These are 420 lessons that no fit had met, o
 | The same | 280 more, with the rate still high | 0.36 | 5.5% |
 | From nothing, at step 11,000 of 20,000 | 650 | 0.25 | 3.6% |
 
+## What is left
+
+1. Find what the lessons lack, since a fit from nothing is worse on another generator. The mean of several fits might close their separate holes.
+2. Lessons with one-key stepping stones, and with slandered newcomers, of whom a tester still gets a quarter refused.
+3. `countries` for remote towns, a relay with dead IPv4, and a new country's first witness. None was built.

@@ -5,5 +5,5 @@ Status: open
 - **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5.
 - **Cause.** An escort is a true witness, so its word is a proof. The fitted part must tell it from the honest witnesses who disagree.
 - **Tried.** Training on escorts of every share, in the town and up to 1,200 km around it.
-- **How it shows now.** Escorts who are over a fifth of a town's witnesses can renew a far founder's proof. `quick` on seed 3100001 accepts 3.4%, and one `ringed-hub` 79%.
+- **How it shows now.** A twentieth of a town's witnesses can renew a far founder's proof, and escorts keep a few dissenters from splitting a town. [Both buy honest relays](../rule-5-doubt.md), and leave the rest to the fitted part.
 - **Tests.** `tests/attacks/version5/known_bugs_test.cc` and `tests/lab_arena/version5_test.cc` list them under this name.
