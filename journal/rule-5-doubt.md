@@ -38,6 +38,7 @@ Honest verified / false claims accepted, in %, as the mean of each case's worst 
 | That, after 4,000 more steps | 0.3 | 25 | 30 | 11 | 8 |
 | **And after 7,800 more** | 3 | 0 | 54 | 10 | 0.8 |
 
+**Four cases were too few to choose by.** On all of `lab/holdout` the chosen fit accepts more than the one from nothing, and `2d0c56ca` behind the new proof gives 82.2 / 4.2, with 87% of `move-away`. On another seed, behind the old proof, it accepted 0.4%.
 Each fit has a hole of its own. Why the one from nothing trusts founders in empty places was not traced. `shuttle` probably pays for bridging a home's slow evening.
 
 ## The proof: each option
