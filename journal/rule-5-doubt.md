@@ -19,7 +19,7 @@ So doubt cost more than slow lines did, and the network next to nothing. Most sp
 
 Honest verified / false claims accepted, in %, as the mean of each case's worst epoch, on seeds from 7700000 with the RIPE Atlas anchors.
 
-| Cases | Version 4 | From nothing, `8e2df2fb` | Fitted on, `4a234533`, which we ship | Aim |
+| Cases | Version 4 | From nothing, `8e2df2fb`, which we ship | Fitted on, `4a234533` | Aim |
 |---|---|---|---|---|
 | `usual` | 95.6 / 1.5 | 96.9 / 0.3 | 97.0 / 0.1 | 96.5 / 1 |
 | `running`, of which one case has an epoch with nobody verified | 93.3 / 0.2 | 94.3 / 1.6 | 94.3 / 0.2 | 96.5 / 0.5 |
@@ -28,7 +28,7 @@ Honest verified / false claims accepted, in %, as the mean of each case's worst 
 | `lab/holdout` | 78.9 / 2.9 | 82.7 / 5.9 | 83.8 / 9.8 | 85 / 2 |
 | Scenarios that fail, of 329, where 88 of 321 did | | 94 | 97 | |
 
-**We meant to ship the fit from nothing, and changed our minds on seeing `lab/holdout`.** So that row is no longer held out. These are the % accepted by which we chose, on its seed 7700001 and the arena's 3100001, all behind the new proof:
+**We dropped the fit from nothing on seeing `lab/holdout`, and then went back to it.** So that row is no longer held out. These are the % accepted by which we chose, on its seed 7700001 and the arena's 3100001, all behind the new proof:
 
 | Weights | `hub-to-edge` | `ghost-town` | `shuttle` | `anycast` | `quick` |
 |---|---|---|---|---|---|
@@ -91,10 +91,10 @@ A relay with only IPv6 now needs a quarter of its region to have that family, an
 
 ## The fit
 
-**No one command repeats the shipped weights.** They are `2d0c56ca`, with zeros for the new facts, after two runs of `python3 -m lab.train --rows 30000 --start FIT` with the anchors' routes, on 14 cores and behind drafts of this proof.
+The weights that were fitted on are `2d0c56ca`, with zeros for the new facts, after two runs of `python3 -m lab.train --rows 30000 --start FIT` with the anchors' routes, on 14 cores and behind drafts of this proof.
 The first had `--first-seed 1800000000 --steps 4000 --rates 0.002 0.0001`. The second had `--first-seed 1900000000 --steps 13000 --rates 0.002 0.00005`, and was stopped at step 7,800.
 
-The fit from nothing was `python3 -m lab.train --card` with the anchors' routes. It lost its card after step 11,000 of 20,000, and went on for 8,100 steps on cores with `--rows 48000 --first-seed 1100000000 --rates 0.0023 0.0001`. Commit f1385ae1 has its file.
+The fit from nothing was `python3 -m lab.train --card` with the anchors' routes. It lost its card after step 11,000 of 20,000, and went on for 8,100 steps on cores with `--rows 48000 --first-seed 1100000000 --rates 0.0023 0.0001`. Workers do not wait for each other, so the command repeats the fit in kind, and not its bytes.
 
 The lessons gained worlds of up to 100 epochs, providers that reach most others by a detour, lucky hosts, liars on several hosts who pose as direct routes, slandered newcomers, networks in which many have only IPv6, and studies with missing relays or pairs.
 The network has four more facts: how much of the main party is quick with a relay, the other party's vote, its town's dissenters, and its anchor's width.

@@ -6,5 +6,5 @@ Status: open
 - **How it shows.** In `anycast` with seed 3100001, founders claim every French town and answer from whichever of six far hosts is quickest. Version 5 accepts 95% of the false claims, and version 4 1.8%. On seeds 6600000 and 6600001 it accepts 56% and 0, and version 4 37% and 32%.
 - **Cause.** Hosts on all sides give the liars a share of other towns' vote. The small towns that they hold are then not split, and clear the large ones. The fitted part decides, and seven fits have accepted from 6.5 to 97.5% of this case.
 - **Tried.** No voice for split towns, stricter clearing, and lessons in which such liars take a whole country: see [the refit](../rule-5-refit.md).
-- **Now.** After [more such lessons](../rule-5-doubt.md) that case accepts 10%.
+- **Now.** After [more such lessons](../rule-5-doubt.md) that case accepts 1.7%.
 - **Test.** `Arena/Version5.IsAsAccurateAsPromisedButForKnownBugs`.

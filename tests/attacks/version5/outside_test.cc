@@ -71,11 +71,11 @@ std::ptrdiff_t carried_in(double least_km, double most_km, int escorts, int frie
 }
 
 TEST(Adversary, EscortedLiarsInEmptyPlacesGainNothingByWaiting) {
-  KNOWN_BUG("version-5-warms-to-liars", carried_in(280, 450, 4, 0, 4) == 0);
+  EXPECT_EQ(carried_in(280, 450, 4, 0, 4), 0);
 }
 
 TEST(Adversary, FriendsInAHamletCarryNobodyInOverTwoDays) {
-  KNOWN_BUG("version-5-believes-a-hamlet", carried_in(55, 200, 1, 8, 2) == 0);
+  EXPECT_EQ(carried_in(55, 200, 1, 8, 2), 0);
 }
 
 // Each liar has IPv4 at its claim, and IPv6 on a far host. That is silent to the honest who would find it late.
