@@ -280,7 +280,7 @@ Some 20 tests of `tests/lab_sim` were moved to version 4 with their demands unch
 | `faults.egress` | The check that `relaunch` goes around no proxy went with it. `restart` has the same guard, and no such check. |
 | The rest | As strict |
 
-Those gaps have since been closed, but for the last row. The model that mended the pledges wrote these, and nobody else has checked them.
+Those gaps have since been closed, but for the last row. The model that mended the pledges wrote these, and [another has read them](#from-8dc37a4c-to-8810b538).
 
 | Tests | On version 5 |
 |---|---|
@@ -290,7 +290,42 @@ Those gaps have since been closed, but for the last row. The model that mended t
 | `Partitions.OnlyTheSideWithAQuorum…` | The first form is back for version 4. Version 5 also spans a handover, with 15% of colluders, whom the near side needs. |
 | `Tickets.StayWithANodeWithoutSeats…` | It is back as it first was, since a key on two machines now pledges. |
 | `faults.egress.restart_asks_no_relay_around_a_proxy` | New |
-| Still on version 4 alone | `SilentNewcomers`, whose eviction only version 4 has. `Epochs.WhereBlocksAreLarge…`, which runs 256 of 30,000 relays. And `ThinLines.LoseLittleMore…`, whose bound is one seed's figure. |
+| Still on version 4 alone | `SilentNewcomers`, whose eviction only version 4 has. `Epochs.WhereBlocksAreLarge…`, which runs 256 of 30,000 relays. And `ThinLines.LoseLittleMore…`. |
 
 `operator.walk_through_test` failed one run in four under version 5. With terms of two epochs, the second committee is drawn before anybody has reported, and so has three of the four founders. The test now waits for the third term, and demands the same.
 A model that did not write the change judged it as strict. `faults.directory_feed` now also waits through the null date that a starting node shows.
+
+## From 8dc37a4c to 8810b538
+
+A model that wrote none of it read the diff of every changed file of code in `tests`, `lab/sim` and `lab/history`, but for four that only gained lines. It judged by reading, and planted no bug.
+
+### Looser
+
+| Test | What it no longer demands |
+|---|---|
+| `Arena/Version5` | Four bounds on false claims rose. `small` allows 33.9% for 27.7%. `empty` (1.3%), `blackout` (2.4%) and `spread` with 40% of a region down (3.8%) met the promised 1%, and are now expected failures. That last may also verify 93.6% for 93.7%. Ten other worlds have tighter bounds, as `anycast` with 10.5% for 95.3%. |
+| `tests/attacks/version5/known_bugs_test.cc` | It excuses 97 tests for 88, and 121 assertions for 116. 25 tests are new to it, and 16 have left. |
+| `lab/history`: the committees `third` and `stalling` | Their term is 100 epochs for 3, so no handover happens with colluders in f seats. It was changed after they stalled the log. They are far over the assumed 15%, but nothing with that share replaces them. |
+| `lab/history`: `spare_nodes` | It takes away only as many as leave 60% of the founders to pledge. That is version 5's weaker promise, and a lighter fault. |
+| `lab/history`: `cut_directories_short` | It takes every node's word that it kept its directory, where it read the size in the sealed verdict. Version 5 states none. |
+| `Speculation.ALateReportIsTakenInByASecondOne` | The report comes 10 s before the close, where it came 6 s before. No forecast begins that late now, and a new test demands so at 3 s. |
+| `PromiseWatch`: Gate | Outside a restart it counts only the former regulars, and takes the excused for pledged. It has those from the product's `excused_regulars`, so a mistake there can hide. The check for forks uses the same easier gate, and so is stricter. |
+| `tests/outside`: a side with under 60% seals at most one epoch | It skips a side with half of the relays, if the last block had under 70% of the reports. That is wider than the promise, which takes two fifths away for two epochs. |
+| `tests/outside`: `may_follow` | A verdict may go back from any epoch that a restart skipped, and not only from a known orphan. |
+| `ThinLines.LoseLittleMore…` | The bound of 41 s is gone, so a slowing of both runs would pass. The ratio was an expected failure, and is now demanded on three seeds. |
+| `MonthlyCapTest`, `faults.http_rate` | Refusals may take an eighth of a day's share for a twelfth, and a set-back clock may cost 4 hours for 3. The share is drawn by several addresses, since one may no longer have it. The cap is the same. |
+| `StateDownload.HelpersShare…` | It allows one more request, for a helper that is now busy once. |
+| `SignatureMemo` | Simulated nodes check reports singly, and are charged half. So the simulator no longer runs the batch's code, which `Batch` and real nodes do. |
+
+### As strict, or stricter
+
+| Test | Change, and why it is no looser |
+|---|---|
+| The tests of `tests/lab_sim` that now play both versions | Version 4 keeps its set-up and demands. Version 5 is added, in the easier set-ups that the table above names. |
+| `LostDisksWithoutSeats`, `ShortWindow.LeavesALargeNodesLine…`, `faults.tor.saving…` | Expected failures became demands. The first has a new one, for half of the disks in one epoch. The last demands that Tor refuses a saved list, and no longer that the follower at once closes the hop in the torrc. |
+| `Tickets.StayWithANodeWithoutSeats…` | It has 12 relays for 21, and as many images. |
+| `ViewTimerTest`, `AnyWeights.NoChainOfSmallLies…`, `Adversary.AFarIpv6Address…` | 100 s for 120, 500 km for 1,000, and a new bound. The chain has shorter steps, and shows that it grew by 250 km, where it showed 500. |
+| `operator.fleet_test` | Two tests gave way to ten. `init` now applies the changes that it refused, and keys and edits must still survive. |
+| `ExplainTest`, `LatestWatch`, `ReferenceLog`, the rest of `tests/outside` | They demand more. `forget_endorsements` is a scenario of its own, and still runs by default. |
+| `SealedBytes.OfVersion5…`, `tests/vectors/version5.txt` | New hashes, since version 5 changed in place. Those of version 4 are untouched. |
+| `plant_bugs.py`, `Batch`, `Pairs`, `Index`, `tests/fuzz`, `faults.restart`, `lab_wide` | They follow changed interfaces. |
