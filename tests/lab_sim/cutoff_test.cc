@@ -1,4 +1,5 @@
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace cutoff_test {
@@ -338,6 +339,22 @@ TEST(Cutoff, ClocksThatWereAllSlowAndArePutRightCostNoEpoch) {
             stepped_at + Seconds{200} + scene.simulation.shape.epoch_length);
   scene.run_epochs(1);
   EXPECT_TRUE(scene.last_sealed().statement->complete);
+}
+
+// The open epoch runs its planned length, as above. The next one opens minutes after the fault has ended.
+TEST(Cutoff, SlowClocksThatArePutRightBeforeTheLoggedCloseLeaveTheNextEpochWhole) {
+  constexpr Seconds kLag{212};
+  Scene scene(seven_nodes());
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, -kLag, kUntilHealed);
+  ASSERT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() == Epoch{2}; }, Seconds{1000}));
+  scene.run_to_close(Seconds{-5});
+  scene.faults.heal();
+  const Time healed_at = scene.simulation.timeline.now();
+  scene.run_epochs(3);
+  EXPECT_TRUE(scene.record({2}).statement.value().complete);
+  ASSERT_GT(scene.record({3}).opened_at, healed_at + kTimeToHeal);
+  KNOWN_BUG("mended-clocks-empty-the-next-epoch", scene.record({3}).statement.value().complete);
+  EXPECT_TRUE(scene.record({4}).statement.value().complete);
 }
 
 // As when every operator installs a release in the same hour, on a machine that has long been up.
