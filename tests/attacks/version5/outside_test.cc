@@ -70,13 +70,9 @@ std::ptrdiff_t carried_in(double least_km, double most_km, int escorts, int frie
   return world.network.verified(liars);
 }
 
-TEST(Adversary, EscortedLiarsInEmptyPlacesGainNothingByWaiting) {
-  EXPECT_EQ(carried_in(280, 450, 4, 0, 4), 0);
-}
+TEST(Adversary, EscortedLiarsInEmptyPlacesGainNothingByWaiting) { EXPECT_EQ(carried_in(280, 450, 4, 0, 4), 0); }
 
-TEST(Adversary, FriendsInAHamletCarryNobodyInOverTwoDays) {
-  EXPECT_EQ(carried_in(55, 200, 1, 8, 2), 0);
-}
+TEST(Adversary, FriendsInAHamletCarryNobodyInOverTwoDays) { EXPECT_EQ(carried_in(55, 200, 1, 8, 2), 0); }
 
 // Each liar has IPv4 at its claim, and IPv6 on a far host. That is silent to the honest who would find it late.
 TEST(Adversary, AFarIpv6AddressIsNotOffered) {
