@@ -119,6 +119,7 @@ Each describes the code of its day.
 - [separate-machines](separate-machines.md): Runs on up to 937 machines, and version 3 with 30,000 relays on 500.
 - [full-size](full-size.md): The close on 23,000 simulated nodes, what each change gained, and what stands before the floor.
 - [where-the-time-goes](where-the-time-goes.md): The wait for a verdict on separate machines, phase by phase, and what to speed up next.
+- [where-the-time-goes-again](where-the-time-goes-again.md): The same table after serving on the seal, beside release 0.4.0, and with real queues.
 - [scale](scale.md): Each target of scale beside its runs, and what stands in its way.
 - [node-memory](node-memory.md): What fills a large node's memory, explanations from the judging's notes, and a new node's download.
 - [large-node](large-node.md): A node's CPU, memory, disk and start at 30,000 relays and more.

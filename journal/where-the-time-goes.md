@@ -2,7 +2,7 @@
 
 The main job runs from an epoch's close until clients can fetch its verdict at every node.
 At 30,000 relays on 500 machines, **90% of the nodes need 15 to 19 s in a spoiled epoch, against a limit of 3.2, and 3.0 to 4.7 s in a calm one, against 0.37.**
-The members' cores are the bottleneck, and all others wait for them. Lines and disks hardly matter. [The last section](#what-to-do-in-order-of-worth) says what to do.
+[A later run](where-the-time-goes-again.md) has the figures after the changes that this one led to. The members' cores are the bottleneck, and all others wait for them. Lines and disks hardly matter. [The last section](#what-to-do-in-order-of-worth) says what to do.
 
 ## The question
 
@@ -189,8 +189,3 @@ The disk is not worth any work, since it kept a core idle for at most 1% of the 
 Items 1 to 5 together should give about 6 s at 90% when spoiled, which is twice today's limit. A calm epoch will stay far above its limit until item 6.
 
 **What is still unknown.** Few seats understate the members' own exchange, and 500 nodes the number of hops. At full size the cost of 256 seats (item 6) and that of many subscribers (item 4) come together, and no run here had both.
-
-## The next questions
-
-1. **Do real queues change the wait?** So far the line was the lab's, and packets had up to 60,000 bytes. 100 machines with 9,000 relays and 7 seats run one plan twice, with packets of 1,500 bytes: behind the lab's line, and behind a real cap of 10 Mbit/s. One machine cannot answer that with a core for each node. It should cost 25 core-hours, and also tries the commands.
-2. **What have items 1 to 5 gained together?** The first plan above runs again on 500 machines, and then release 0.4.0 on the same machines. It should cost 250 core-hours.
