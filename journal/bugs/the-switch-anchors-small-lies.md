@@ -2,8 +2,8 @@
 
 Status: open
 
-- **Found by a model,** in [its attacks on version 5](../rule-5-attacked.md). Under version 4, colluders claim a chain of empty places that leads away from their machine. Each is a lie of under 1,000 km, and is verified.
-  After the switch they prove newcomers at the chain's end, over 1,000 km from every machine that the operator ever had. All founders and honest relays are at their claims.
+- **Found by a model,** in [its attacks on version 5](../rule-5-attacked-again.md). Under version 4, colluders claim a chain of empty places that leads away from their machine. Each is a lie of under 1,000 km, and is verified.
+  After the switch they prove newcomers at the chain's end, over 1,000 km from every machine that the operator ever had. All founders and honest relays are at their claims. 6% of 204 such liars are verified.
 - **Cause.** An inherited anchor is as wide as the times with neighbours allow. In an empty place those are the liars' own friends, so the anchor is a few kilometres wide and holds no machine.
 - **Not tried.** The widest anchor for every witness of a small town. More keys would defeat that, and version 4 keeps nothing from which a sound anchor follows.
 - **Test.** `Adversary.TheSwitchAnchorsNobodyWhereItsOperatorHadNoMachine` is expected to fail.
