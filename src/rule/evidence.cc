@@ -49,7 +49,7 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
     traits_.push_back(
         {{}, subject.standing.record.witness, subject.is_unlisted, subject.families, subject.standing.tag});
   in_batches(size(), [&](std::uint32_t first, std::uint32_t end) {
-    std::vector<std::uint8_t> columns(size(), kNoColumn);
+    std::vector<Column> columns(size(), kNoColumn);
     for (std::uint32_t relay = first; relay < end; ++relay) {
       rows_[relay] = lay_out(relay, points, columns);
       traits_[relay].bar = find_bar(relay);
@@ -59,12 +59,12 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
 }
 
 // `columns` is by relay, and is left as it was, with no column for anybody.
-Evidence::Row Evidence::lay_out(std::uint32_t relay, std::span<const Point> points, std::span<std::uint8_t> columns) {
+Evidence::Row Evidence::lay_out(std::uint32_t relay, std::span<const Point> points, std::span<Column> columns) {
   static const std::vector kBeltByKm = map_indices(kFarthest.value + 1, [](std::int32_t km) -> std::uint8_t {
     return std::ranges::lower_bound(Belt::kEdgesKm, km) - Belt::kEdgesKm.begin() - 1;
   });
   const std::span partners = draw.schedule.partners_of({relay});
-  require(partners.size() < kNoColumn, "a relay has too many partners");
+  require(partners.size() < kNoColumn, "a relay has over 65,534 partners");
   const std::span km = std::span(km_).subspan(draw.schedule.first[relay], partners.size());
   const std::span outward = std::span(outward_).subspan(draw.schedule.first[relay], partners.size());
   Row row{};

@@ -1,7 +1,7 @@
 // One epoch's reports, laid out by the relay that they are about, and what they show of each without believing anyone.
 #pragma once
 
-#include <bitset>
+#include <algorithm>
 #include <ranges>
 
 #include "audit/finding.h"
@@ -88,7 +88,7 @@ class Evidence {
     const std::uint32_t first = draw.schedule.first[relay];
     const auto& edges = rows_[relay].edges;
     return std::span(outward_.data() + first + edges[belt.first], edges[belt.end] - edges[belt.first]) |
-           std::views::transform([this, first](std::uint8_t column) { return timing_at(first + column); });
+           std::views::transform([this, first](Column column) { return timing_at(first + column); });
   }
   // Empty if that place in Draw::panels or Draw::strangers holds no partner.
   std::optional<Timing> with_panel(std::uint32_t relay, std::size_t slot) const {
@@ -99,11 +99,13 @@ class Evidence {
   }
   // How many of its strangers pass a test. One who has two of its seats counts once.
   int count_strangers(std::uint32_t relay, const auto& passes) const {
-    std::bitset<kNoColumn> passed;
-    for (const std::uint8_t column : rows_[relay].strangers) {
-      if (const auto timing = timing_in(relay, column); timing && passes(*timing)) passed.set(column);
+    const auto& seats = rows_[relay].strangers;
+    int passed = 0;
+    for (const Column& column : seats) {
+      const std::optional<Timing> timing = timing_in(relay, column);
+      passed += timing && passes(*timing) && std::ranges::find(seats, column) == &column ? 1 : 0;
     }
-    return static_cast<int>(passed.count());
+    return passed;
   }
 
   // Why no witness could get it verified: kOutsideCountry, kOffline, kContradicted or kTooFewWitnesses.
@@ -130,13 +132,14 @@ class Evidence {
   const Draw& draw;
 
  private:
-  static constexpr std::uint8_t kNoColumn = UINT8_MAX;
+  using Column = std::uint16_t;  // In a study with trusted witnesses, a host can have thousands of partners.
+  static constexpr Column kNoColumn = UINT16_MAX;
 
   // Places in a relay's list of partners.
   struct Row {
-    std::array<std::uint8_t, Belt::kEdgesKm.size()> edges;  // In outward_.
-    std::array<std::uint8_t, kSlots> panel;
-    std::array<std::uint8_t, 2 * kRings> strangers;
+    std::array<Column, Belt::kEdgesKm.size()> edges;  // In outward_.
+    std::array<Column, kSlots> panel;
+    std::array<Column, 2 * kRings> strangers;
   };
   // What every pair asks about a partner. Unlike the subjects, all of these fit in a core's cache.
   struct Traits {
@@ -150,17 +153,17 @@ class Evidence {
   Timing timing_at(std::uint32_t entry) const {
     return {draw.schedule.partners[entry].value, km_[entry], theirs_[entry], own_[entry], entry};
   }
-  std::optional<Timing> timing_in(std::uint32_t relay, std::uint8_t column) const {
+  std::optional<Timing> timing_in(std::uint32_t relay, Column column) const {
     return column == kNoColumn ? std::nullopt : std::optional(timing_at(draw.schedule.first[relay] + column));
   }
-  Row lay_out(std::uint32_t relay, std::span<const Point> points, std::span<std::uint8_t> columns);
+  Row lay_out(std::uint32_t relay, std::span<const Point> points, std::span<Column> columns);
   std::optional<Reason> find_bar(std::uint32_t relay) const;
   void bar_rare_families();
 
   const Measurements& own_;
   Measurements theirs_;
   std::vector<std::uint16_t> km_;
-  std::vector<std::uint8_t> outward_;
+  std::vector<Column> outward_;
   std::vector<Row> rows_;
   std::vector<Traits> traits_;
 };

@@ -26,29 +26,35 @@ using ByPartner = boost::container::small_vector<T, kMostPartners>;
 DRIFTWAY_WIDEST ByPartner<Sighting> sightings_of(const Hearing& hearing, std::span<const Point> points,
                                                  std::uint32_t relay) {
   const auto timings = hearing.evidence.timings_of(relay);
-  std::array<std::int32_t, UINT8_MAX + 1> keys;  // The time, and then the witness's place among the partners.
-  keys.fill(INT32_MAX);
+  constexpr std::size_t kLanes = 16;
+  // The time, and then the witness's place among the partners.
+  boost::container::small_vector<std::uint32_t, kMostPartners + kLanes> keys(timings.size() + kLanes, UINT32_MAX);
   std::size_t heard = 0;
-  for (std::int32_t column = 0; const Timing timing : timings) {
-    keys[heard] = timing.slower().units << 8 | column++;
+  for (std::uint32_t column = 0; const Timing timing : timings) {
+    keys[heard] = std::uint32_t{timing.slower().units} << 16 | column++;
     const bool is_sound = timing.theirs.answered() && (timing.own.answered() || !timing.beats_light());
     heard += is_sound && hearing.proof.is_believed(timing.partner) ? 1 : 0;
   }
-  keys[heard] = INT32_MAX;
+  keys[heard] = UINT32_MAX;
+  if (heard > kMostPartners) {
+    std::ranges::nth_element(keys, keys.begin() + kMostSightings);
+    heard = kMostSightings;
+  }
   // For so few, counting the lesser keys in vector code is several times as quick as a sort.
-  std::array<std::int32_t, kMostSightings + 1> ranked;
-  for (const std::int32_t key : std::span(keys).first(heard)) {
+  std::array<std::uint32_t, kMostSightings + 1> ranked;
+  const std::span padded(keys.data(), (heard + kLanes - 1) / kLanes * kLanes);
+  for (const std::uint32_t key : padded.first(heard)) {
     std::uint32_t rank = 0;
-    for (std::size_t other = 0; other < (heard + 15) / 16 * 16; ++other) rank += keys[other] < key ? 1 : 0;
+    for (const std::uint32_t other : padded) rank += other < key ? 1 : 0;
     ranked[std::min<std::size_t>(rank, kMostSightings)] = key;
   }
   std::array<std::uint32_t, kMostSightings> towns;
   towns.fill(UINT32_MAX);
   ByPartner<Sighting> sightings;
-  for (const std::int32_t key : std::span(ranked).first(std::min(heard, kMostSightings))) {
-    const std::uint32_t witness = timings[key % 256].partner;
+  for (const std::uint32_t key : std::span(ranked).first(std::min(heard, kMostSightings))) {
+    const std::uint32_t witness = timings[key & UINT16_MAX].partner;
     towns[sightings.size()] = hearing.evidence.town_of(witness);
-    sightings.push_back({points[witness], {static_cast<std::uint16_t>(key >> 8)}});
+    sightings.push_back({points[witness], {static_cast<std::uint16_t>(key >> 16)}});
   }
   static const auto kVoices = map_indices(kMostSightings, [](std::uint32_t others) -> std::uint16_t {
     return square_root(square(Sighting::kFullVoice) / (others + 1));

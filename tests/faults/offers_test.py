@@ -8,9 +8,9 @@ from network import PROGRAM, NetworkTest, need, run
 
 class OffersTest(NetworkTest):
     def test_a_verified_relay_that_clients_pass_over_is_told_so(self):
-        """Its witnesses are in Karlsruhe, and it claims Dortmund, so they cannot place it as closely as each other."""
-        offered, *_ = [self.machine(claim="DE,49.0,8.4") for _ in range(5)]
-        passed_over = self.machine(claim="DE,51.5,7.5")
+        """Karlsruhe and Mainz are far enough apart to place each other. Between them, it has only neighbours."""
+        offered, *_ = [self.machine(claim=claim) for claim in ["DE,49.0,8.4"] * 3 + ["DE,50.0,8.4"] * 2]
+        passed_over = self.machine(claim="DE,49.5,8.4")
         self.launch(0, "--valid-epochs", 100, epoch_seconds=3)
         need(lambda: offered.is_verified() and passed_over.is_verified(), "both to be verified")
         fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", offered.url, "--format", "ids"]
