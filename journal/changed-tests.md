@@ -329,3 +329,4 @@ A model that wrote none of it read the diff of every changed file of code in `te
 | `ExplainTest`, `LatestWatch`, `ReferenceLog`, the rest of `tests/outside` | They demand more. `forget_endorsements` is a scenario of its own, and still runs by default. |
 | `SealedBytes.OfVersion5…`, `tests/vectors/version5.txt` | New hashes, since version 5 changed in place. Those of version 4 are untouched. |
 | `plant_bugs.py`, `Batch`, `Pairs`, `Index`, `tests/fuzz`, `faults.restart`, `lab_wide` | They follow changed interfaces. |
+| `faults.offers` | Its relay claimed a town 285 km from witnesses that timed it at once, which the rule no longer verifies. It now lies between two towns, with the same demands. A second model found it as strict, but it passes the relay over for its `basis`, and only `filter_test.cc` still does so for `within_km`. |

@@ -21,6 +21,8 @@ Every step kept the hash of the findings and standings. `bench/audit` has the sa
 | Other towns' votes are counted in the roster's order | 140 | 110 | By party, each relay's pairs were a miss in the cache. |
 | **The whole** | **1,400 to 1,600** | **1,040** | |
 
+We first kept each place in one byte, which broke studies whose trusted witnesses give a host over 255 partners. The figures are from before it became two. Only such a study may pass 160, since the network's counts would overflow with any weights but its zeros.
+
 ## What gained nothing
 
 - **Speeches in one array of their own** did not beat speeches beside the states: 211 to 241 ms against 217. We kept it, since the states then need no copy of their inputs.

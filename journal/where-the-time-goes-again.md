@@ -74,6 +74,19 @@ The others wait for the members, and are 0.25 s behind them. Half of the last te
 In each epoch every living node served the same verdict, and none of 4,664 false claims was accepted. Release 0.4.0 accepted 1.2% and 0.
 **The honest verified were 94.7 to 95.6%, so two epochs missed the promise.** Release 0.4.0 had 95.3 and 95.7. In epoch 5 the same world gives 96.4% without packets, and we did not trace that gap. The clients' history was not recorded.
 
+## On one machine, in turn with release 0.4.0
+
+8810b538 and 17068b00 each ran three times in turn on 32 idle EPYC cores, with `driftway-lab run --relays 3000 --nodes 16 --uneven --epochs 2 --epoch-seconds 40 --family spread --seed 5`. These are epoch 2's seconds. Every node has a seat, so serving on the seal gains least here.
+
+| | Two reports: 0.4.0 | Now | Calm: 0.4.0 | Now |
+|---|---|---|---|---|
+| A client can fetch, at the median node | 0.58, 0.58, 0.53 | 0.59, 0.70, 0.54 | 0.51, 0.37, 0.32 | 0.33, 0.33, 0.32 |
+| At the slowest | 1.00, 1.15, 1.14 | 0.75, 0.92, 0.70 | 0.64, 0.69, 0.58 | 0.49, 0.48, 0.42 |
+| The verdict's own bytes, at the median node | As above | 0.78, 0.91, 0.75 | As above | 0.52, 0.52, 0.51 |
+| Honest verified, % | 99.2 to 99.3 | 98.8 to 99.1 | 99.3 to 99.4 | 98.9 to 99.0 |
+
+So the slowest node is a third quicker, the median one is not, and the verdict's own bytes come 0.2 s later. Neither release accepted a false claim in that epoch. The first calm pair shared its host with other work.
+
 ## What stands in the way
 
 | | The measurement | What would help |
