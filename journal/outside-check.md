@@ -229,3 +229,17 @@ It explained an export with no network, read 18 epochs in pandas and DuckDB, cha
 | Tor's cookie in a folder with an accent | The control port writes C escapes. |
 
 skopeo and umoci took the image. It was not run, since crun refused the machine's cgroups.
+
+## The short round on 4391e975
+
+`tests/outside/release-check BUILD RELEASED_BUILD OUT short` ran once, with seed 1, on 32 cores that did nothing else. It took 15 minutes, and its own load passed 120. **Two of its four parts failed.**
+None of the three failures has been traced, and none has an expected failure or a file in `bugs/` yet. The rounds `full` and `rest` have not run.
+
+| Part | Result |
+|---|---|
+| 14 outside scenarios | Passed. In 16 cases a node had a verdict 1.42 to 1.49 epochs after the restart's command. |
+| The models | Passed |
+| The sweep: 400 seeds, 150 with restarts, 12 hourly | **Two failed.** With `simulate --seeds 100299` the nodes do not agree two minutes after healing. With `simulate --restarts --seeds 100089` not every node has a complete verdict two epochs after the command. 22 seeds end paused. |
+| Four runs of the history campaign | **One failed.** In `liars-upgrade`, epoch 21 verified 90.8% after healing, where the check demands 91.4%. |
+
+No part found a fork, a second verdict or a lost `saved`.

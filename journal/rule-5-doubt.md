@@ -41,6 +41,15 @@ Honest verified / false claims accepted, in %, as the mean of each case's worst 
 **Four cases were too few to choose by.** On all of `lab/holdout` the chosen fit accepts more than the one from nothing, and `2d0c56ca` behind the new proof gives 82.2 / 4.2, with 87% of `move-away`. On another seed, behind the old proof, it accepted 0.4%.
 Each fit has a hole of its own. Why the one from nothing trusts founders in empty places was not traced. `shuttle` probably pays for bridging a home's slow evening.
 
+**On the second generator this work traded safety for the honest.** After the weights were chosen, both rules played its seed 8800000, which nobody had used:
+
+| | Verified | Accepted | Worst case | Cases that accept over 5% |
+|---|---|---|---|---|
+| 8dc37a4c: the earlier proof, and `2d0c56ca` | 79.9 | 0.8 | 7.9 | 2 |
+| 4391e975: this proof, and `8e2df2fb` | 82.7 | 5.3 | 33.1 | 7 |
+
+The earlier rule has holes that this one closed, such as `anycast` and the long ladders, so going back is no plain gain.
+
 ## The proof: each option
 
 Unless it says otherwise, a figure is the honest who are proved, with every witness believed: in `usual` on seeds 100 and 101, and then in wild worlds on seed 200. [causes.cc](rule-5-doubt/causes.cc) sorts the losses.
