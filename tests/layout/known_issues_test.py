@@ -5,6 +5,7 @@ import unittest
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+PAGES = ("docs/known-issues.md", "frozen/rule4/README.md")  # The first sums up the frozen rule's, and links to them.
 
 
 def bugs_that_are(*statuses):
@@ -18,7 +19,7 @@ class KnownIssuesTest(unittest.TestCase):
     def test_the_tests_and_the_manual_name_the_open_bugs(self):
         sources = "".join(path.read_text() for kind in ("cc", "py") for path in ROOT.glob(f"tests/**/*_test.{kind}"))
         expected = set(re.findall(r'(?i)known_bug\(\s*"([a-z0-9-]+)"', sources))
-        issues = (ROOT / "docs/known-issues.md").read_text()
+        issues = "".join((ROOT / page).read_text() for page in PAGES)
         listed = set(re.findall(r"journal/bugs/([a-z0-9-]+)\.md", issues))
         self.assertEqual(listed, bugs_that_are("open"))
         self.assertEqual(expected - bugs_that_are("limit"), listed)
