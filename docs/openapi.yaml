@@ -82,7 +82,7 @@ paths:
       parameters: &filter
         - {name: country, in: query, explode: false, description: "Only relays that claim one of these. A group, such as `@eu`, stands for its countries.", schema: {type: array, items: {type: string}}}
         - {name: status, in: query, explode: false, schema: {type: array, items: {enum: [verified, rejected, unverified]}}}
-        - {name: basis, in: query, explode: false, schema: {type: array, items: {enum: [proven, other-places, own-town]}}}
+        - {name: basis, in: query, explode: false, description: "`other-places` includes `proven`.", schema: {type: array, items: {enum: [proven, other-places, own-town]}}}
       responses:
         "200": {description: One row a relay., content: {text/csv: {}}}
         "304": *unchanged

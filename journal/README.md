@@ -42,6 +42,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [restart-command](restart-command.md): How people start a restart, and how long it takes on real nodes.
 - [beacon](beacon.md): Secret sharing, summed before it is opened.
 - [committee-size](committee-size.md): Why 256 seats, and the odds that they fail.
+- [limits](limits.md): The limits of nodes and clients that we accept, and why.
 - [overlay](overlay.md): Reports spread over eight neighbours, who announce and ask.
 - [block-transfer](block-transfer.md): A leader sends an outline, and members fetch what differs.
 - [forecast](forecast.md): Judge before the close.

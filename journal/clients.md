@@ -1,7 +1,7 @@
 # What a client and an operator really pay
 
 **Problem.** The client's costs were sums of parts, measured in the library, and the unit had only been read. Each was
-then run as a user would run it. [clients.md](../docs/client-reference.md#cost) has today's figures.
+then run as a user would run it. [performance.md](../docs/performance.md) has today's figures.
 
 ## A refresh
 
