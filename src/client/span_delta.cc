@@ -163,6 +163,13 @@ std::vector<Audited> read_added(Reader& reader) {
 
 }  // namespace
 
+// The layout:
+//   head       As in a plain delta.
+//   stems      A reader drops each row whose id, with a zero byte after it, starts with one of these.
+//   ids        The added rows. Each replaces any row with its id, and its finding starts as in a plain delta.
+//   families   A byte for each added row: 1 if it has an IPv4 address, plus 2 if it has an IPv6 address.
+//   addresses  Row by row, IPv4 first.
+//   the rest   The arithmetic code (context_coder.h) of the added rows' claims and ports, and of each changed field.
 Sections span_delta(Verdict table, std::vector<RowChanges> changes, std::span<const std::string_view> gone) {
   Sections sections{encode(head_of(table))};
   std::vector<std::string> stems;
