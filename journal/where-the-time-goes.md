@@ -95,7 +95,7 @@ With 16 seats, epoch 3 killed three members while three were silent. That left n
 
 ### Each phase of a spoiled epoch
 
-This is epoch 3 with 256 seats. A row is the phase that ends with that [step](../docs/protocol.md#deciding). *Last up* leaves out the killed, and the uses are in % of the phase's mean length.
+This is epoch 3 with 256 seats. A row is the phase that ends with that [step](../src/protocol/common/step_times.h). *Last up* leaves out the killed, and the uses are in % of the phase's mean length.
 
 | Until | Half | 90% | Last up | Last | Mean, s | computing | system | stolen | lab | line | disk | waiting |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|

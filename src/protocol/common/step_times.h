@@ -10,7 +10,13 @@
 
 namespace driftway {
 
-// When a node first took each step from an epoch's close to its seal, for the operator's log.
+// When a node first took each step from an epoch's close to its seal, for the operator's log. At each, the node:
+//   closed, listed, lists         takes no more reports; has signed its list; has a quorum of lists
+//   proposal, block, voted        has a proposal; has its block; has voted
+//   nullified, notarized, final   has a quorum's votes to end a view; for a block; to finalize it
+//   decided, judged               has the final block; has its verdict
+//   opened, beacon                has opened its shares; has the beacon
+//   table, sealed                 serves the sealed table; has found that its own result is the sealed one
 class StepTimes {
  public:
   static constexpr std::string_view kHeading = "ms from the close to each step:";
