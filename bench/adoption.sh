@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: bench/adoption.sh DRIFTWAY_LAB [ARENA_OPTION...]
 #
-# The table of docs/rollout.md. Part of a network of 9,000 relays takes part, and an attacker enrols all that it has.
+# The table of journal/adoption.md. Part of a network of 9,000 relays takes part, and an attacker enrols all that it has.
 set -euo pipefail
 echo "adoption,attacker,colluding,safe,verified,least,accepted,most,countries"
 for adoption in 5 10 20 35 70 100; do

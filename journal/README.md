@@ -89,6 +89,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [client-choice](client-choice.md): An empty choice fails, and a torrc is never empty.
 - [owned-tor](owned-tor.md): Tor has its list only in memory, from a follower that owns it.
 - [directory](directory.md): A signed directory that nodes follow.
+- [adoption](adoption.md): How many relays must take part before clients rely on the verdict.
 - [several-maintainers](several-maintainers.md): Listing what most of them do.
 - [history](history.md): What a node remembers of past verdicts, and its alarms.
 - [telling-operators](telling-operators.md): One message for a machine, neither lost nor repeated.

@@ -4,7 +4,7 @@
 
 A model that tried a maintainer's work found that Tor's lists were refused, that nothing collected the audit keys, and that every node's copy was kept fresh by hand.
 One bad row of 9,415 failed the file, while a file that was cut after a row [passed for a ban](bugs/short-directory-unverifies.md).
-[The manual](../docs/directory.md) has what was built, and its cost. The options that lost were reasoned about and not built, unless they have figures.
+[The manual](../docs/directory.md) has what was built. The options that lost were reasoned about and not built, unless they have figures.
 
 ## What binds an audit key to an id
 
@@ -51,3 +51,19 @@ With an edition of 100,000 relays and 12 MB, on a local link with no delay, a po
 | With a callback, the JSON library searches the array so far after each element. 100,000 relays took 17 to 24 s. | Each relay is taken and dropped as it is parsed: 8 to 11 s, as for a consensus. The machine was busy, and the runs were not alternated. |
 | Spaces at a line's end voided an edition. | They are left out of the hash. |
 | An id with a line break, which could never enrol, was signed. | It is named and skipped. |
+
+## Cost
+
+These are the best and worst of three runs, on one core of a busy AMD EPYC virtual machine (`bench/directory/edition_time.py build/driftway-audit DIR RELAYS`).
+Every relay has a request. Checking their signatures takes most of the time, and uses every core.
+
+| Relays | 1,000 | 30,000 | 100,000 |
+|---|---:|---:|---:|
+| `--consensus` | 0.18 to 0.19 s | 4.2 to 4.3 s | 8.5 to 9.6 s |
+| `--onionoo` | 0.19 to 0.21 s | 3.0 to 3.3 s | 8.3 to 10.7 s |
+| `--directory` | 0.04 to 0.05 s | 0.39 to 0.45 s | 1.3 to 1.4 s |
+| Most memory | 20 MB | 109 MB | 332 MB |
+| An edition, which a node without the patch downloads | 0.14 MB | 4.2 MB | 14 MB |
+| Downloading and checking it over loopback, in `doctor` | 0.03 s | 0.10 to 0.11 s | 0.19 to 0.20 s |
+
+So with 30,000 relays and 1,000 nodes, the server sends 4.2 GB for each edition. Nodes accept gzip, and can be spread over mirrors.

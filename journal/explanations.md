@@ -1,6 +1,6 @@
 # Explanations, studies and previews under version 5
 
-A model designed and measured this. [auditing.md](../docs/auditing.md), [studies.md](../docs/studies.md) and [preview.md](../docs/preview.md) have today's figures. The trials below used the first weights of version 5.
+A model designed and measured this. The trials below used the first weights of version 5.
 
 ## An explanation asks the proof
 
@@ -69,3 +69,20 @@ They read only claims, findings and times, and needed no change. [alarms.sh](exp
 | False alarms in three calm weeks: kind worlds, wild ones | 0, 2 | 0, 2 |
 | Attacks seen, of 10 each: `late`, `late-movers`, `late-escorted` | 10, 10, 10 | 10, 10, 10 |
 | `sleepers`, `blackout`, `trickle` | 5, 9, 8 | 5, 9, 8 |
+
+## Later figures
+
+These are of a later fit, though not of the last.
+
+In 120 simulated worlds with many kinds of attack, 28% of the refused false claims were `far` or `likely-far`, and 0.2% of the claims so named were true. Of the `unknown`, 75% were true.
+
+On the [anchors' least times](../docs/credits.md) over a week, `--any-pairs` verifies 445 of the 558 that were timed, in 48 countries. A host needs a witness within 500 km, so a country's only anchor seldom passes.
+Of the 14 whose places the data set suspects, it verifies eight and rejects two. It rejects no other, and accepts none of 240 [planted liars](explanations/mesh.py).
+With 268 random anchors trusted, it verifies 228 of the other 290, and places 187 within 100 km of their stated places.
+
+On one core of an AMD EPYC, `bench/studies/time.sh` gives:
+
+| Relays | `schedule` | `judge` or `explain` | `judge --any-pairs` |
+|---|---|---|---|
+| 300 | 0.02 s | 0.1 s | 0.1 s |
+| 30,000 | 0.5 s | 1.7 s, 180 MB | 4.2 s |

@@ -1,6 +1,6 @@
 # History and alarms
 
-A model designed and measured this. [The manual](../docs/history.md) has today's definitions and figures.
+A model designed and measured this. [The manual](../docs/history.md) has today's definitions.
 
 ## The problem
 
@@ -85,3 +85,15 @@ Six calm weeks of 2,000 relays once raised no alarm, and now raise 11 `shifted`.
 | No attacker, 9,000 relays | `--first-seed 910000` with `--set world=rough`, `wild` and `varied`, and `--first-seed 910010 --seeds 3 --epochs 56` with the first two | 2 in 5 weeks, not counting `doubted` or `turnover`. Both were real joins, of 72 and 120 honest relays in one country. |
 | No attacker, 2,000 relays | `--relays 2000 --first-seed 910001 --seeds 6 --epochs 56 --set routes=drawn`, in the same three worlds | 17 in 6 weeks. Three were `turnover`, for one country that hovered at the bar. The `rough` world has none. |
 | An attack after four calm epochs | `--relays 2000 --first-seed 920000 --seeds 20 --epochs 8 --set calm=4`, with `--family late`, `late-movers` and `late-escorted` | 19, 20 and 17 of the 20 cases raised one that lists mostly colluders. 93% of all listed relays colluded. |
+
+## Costs under version 5
+
+`build/bench/history_bench` gives these for 30,000 relays, on one core of a busy AMD EPYC machine, with the file in the kernel's cache.
+In each of its epochs 2% of the relays are offline, 3% change their basis and 0.5% are replaced.
+
+| Work | Cost |
+|---|---|
+| A relay's month, or a country's | 1.3 to 2.4 ms |
+| What changed in an hour; in a month | 0.2 s; 0.5 s |
+| Adding an epoch, without its alarms | 0.5 s |
+| The file, which is never pruned | 91 MB a year, and for the scores up to 260 MB more |

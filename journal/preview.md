@@ -1,6 +1,6 @@
 # Previews, and studies with trusted hosts
 
-A model designed both. [The manual](../docs/preview.md) has the current figures.
+A model designed both. [The manual](../docs/preview.md) says how to use it.
 
 ## The problem
 
@@ -65,3 +65,18 @@ it had 89.1% and 90.9% right where the whole epoch had 91.6% and 92.5%, on an ea
 
 A flag for trust would put a study's needs into the sealed rule. So each trusted host gets a made-up neighbour instead, and loses its pairs with the others.
 `tests/study/atlas_test.py` fails if a later rule stops believing such hosts. That happened once, when neighbours who had not timed each other came to count as dissent. Made-up quick pairs now join them.
+
+## Under an early fit of version 5
+
+These are % of joins that went as previewed an epoch before. Each row has 320 joins, in eight calm [worlds](../docs/lab.md#worlds) of 1,000 relays on measured routes.
+*Usual* joiners are like the world's relays. The others are anywhere, on lines of up to 20 ms. *A real try* is the same machine joining an epoch earlier, which shows how much is the hour's luck.
+
+| World | Joiners | Verified | Same status | Under version 4 | Refusals foreseen | Same basis | Same offer | A real try |
+|---|---|---|---|---|---|---|---|---|
+| Kind | Usual | 89 | 96 | 94 | 72 | 90 | 90 | 98 |
+| Wild | Usual | 86 | 94 | 91 | 67 | 84 | 82 | 97 |
+| Wild | Usual, with ten pings | 86 | 95 | 94 | 83 | 85 | 88 | 97 |
+| Kind | Anywhere | 34 | 89 | 92 | 93 | 87 | 96 | 97 |
+| Wild | Anywhere | 31 | 91 | 88 | 94 | 88 | 97 | 94 |
+
+The command is `driftway-lab joins --relays 1000 --first-seed 60000 --seeds 8 --set world=wild routes=measured`, with the anchors as `--hosts` and `--rtts`. Nothing was tuned on those seeds.

@@ -4,7 +4,7 @@ Status: open
 
 - **Found by** a model that measured the alarms. About a fifth of the lab's late attacks raised none.
 - **Cause.** Each sign needed many relays in one place and epoch. [Liars whom the rule refuses](refused-liars-raise-no-alarm.md) now add up. Those whom it verifies look like a country that grows.
-- **Tried.** The whole network as one more place, with joins summed over five epochs. Neither variant is kept. The runs are those of [the manual](../../docs/history.md#figures), with 2,000 relays, before `doubted` was a sign.
+- **Tried.** The whole network as one more place, with joins summed over five epochs. Neither variant is kept. The runs are those of [the journal](../history.md#rates-under-version-4), with 2,000 relays, before `doubted` was a sign.
 
   | Variant | Attacks found of 60, from seed 920000 | From 940000 | Alarms in six calm weeks |
   |---|---|---|---|
