@@ -11,6 +11,15 @@ install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completi
 # Laid out as in the source, so that the links between them work.
 file(GLOB pages RELATIVE ${PROJECT_SOURCE_DIR} ../*.md ../journal/*.md ../journal/bugs/*.md ../spec/*.md ../*/README.md
                                                ../frozen/*/README.md ../lab/*/README.md ../tests/*/README.md)
+# With the few source files that the manual links to.
+file(GLOB manual ../docs/*.md)
+foreach(page ${manual})
+  file(READ ${page} text)
+  string(REGEX MATCHALL "\\(\\.\\./[-_/a-z0-9]+\\.[a-z]+" links "${text}")
+  list(TRANSFORM links REPLACE "^\\(\\.\\./" "")
+  list(FILTER links EXCLUDE REGEX "\\.md$|^(examples|packaging/monitoring)/")
+  list(APPEND pages ${links})
+endforeach()
 foreach(page ${pages})
   cmake_path(GET page PARENT_PATH folder)
   install(FILES ../${page} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${folder} OPTIONAL)

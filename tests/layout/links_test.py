@@ -29,6 +29,13 @@ class LinksTest(unittest.TestCase):
         self.assertGreater(len(links), 100)
         self.assertEqual([f"{page.name}: {link}" for page, link in links if not leads_somewhere(page, link)], [])
 
+    def test_every_other_page_links_to_what_the_manual_still_has(self):
+        folders = ("journal", "frozen", "lab", "spec", "tests")
+        pages = [page for folder in folders for page in (ROOT / folder).rglob("*.md")]
+        links = [(page, link) for page in pages for link in re.findall(r"\]\((\.[./]*/docs/[^)]+)\)", prose_of(page))]
+        self.assertGreater(len(links), 20)
+        self.assertEqual([f"{page.name}: {link}" for page, link in links if not leads_somewhere(page, link)], [])
+
 
 if __name__ == "__main__":
     unittest.main()

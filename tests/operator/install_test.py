@@ -38,7 +38,7 @@ class Install(unittest.TestCase):
 
         manual = prefix / "share/doc/driftway-audit"
         for page in (manual / "README.md", *manual.glob("docs/*.md")):
-            for target in re.findall(r"\]\(([\w./-]+\.md)", page.read_text()):
+            for target in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text()):
                 self.assertTrue((page.parent / target).exists(), f"{page.name} links to {target}")
 
         script = (
