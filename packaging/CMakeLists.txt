@@ -13,6 +13,7 @@ file(GLOB pages RELATIVE ${PROJECT_SOURCE_DIR} ../*.md ../journal/*.md ../journa
                                                ../frozen/*/README.md ../lab/*/README.md ../tests/*/README.md)
 # With the few source files that the manual links to.
 file(GLOB manual ../docs/*.md)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${manual})
 foreach(page ${manual})
   file(READ ${page} text)
   string(REGEX MATCHALL "\\(\\.\\./[-_/a-z0-9]+\\.[a-z]+" links "${text}")
