@@ -4,6 +4,7 @@ import csv
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import unittest
@@ -23,6 +24,11 @@ def script(page: str, without: str | None = None, swaps: dict[str, str] | None =
         assert example in text, f"{page} no longer has {example}"
         text = text.replace(example, real)
     return text
+
+
+def stand_in(program: str, text: str) -> None:
+    Path(program).write_text(f"#!/bin/bash -e\n{text}\n")
+    Path(program).chmod(0o755)
 
 
 def rows_of(file: str) -> list[dict[str, str]]:
@@ -52,6 +58,44 @@ class Guides(NetworkTest):
             with self.subTest(guide.__name__):
                 guide()
 
+    def test_a_volunteer_joins_and_survives_a_lost_disk_and_a_dead_machine(self) -> None:
+        self.shell(blocks("launch.md")[-1])
+        self.shell(blocks("clients.md")[0])
+        # tests/packages has the real user and folders. Here the node's are in the test's own.
+        stand_in("runuser", 'shift 3; cd ~/etc; [[ $2 = init ]] || set -- "$@" --config node.toml; exec "$@"')
+        stand_in("systemctl", "cd ~/etc; driftway-audit node --config node.toml &>> ../log & echo $! > ../pid")
+        stand_in("systemd-tmpfiles", "mkdir ~/data")
+        here = {"/etc/driftway-audit": "~/etc", "/var/lib/driftway-audit": "~/data", "/path/to": "~"}
+        place = {"192.0.2.1": "127.0.0.5", "IS --lat 64.1 --lon -21.9": "DE --lat 50.1 --lon 8.7"}
+        Path("etc").mkdir()
+
+        def await_verification() -> None:
+            status = "runuser -u driftway-audit -- driftway-audit status > status && grep ': verified' status"
+            need(lambda: self.attempt_shell(status)[0] == 0, "status to pass, and call the relay verified")
+
+        def lose(*files: str) -> None:
+            os.kill(pid := int(Path("pid").read_text()), signal.SIGKILL)
+            os.waitpid(pid, 0)  # The test is process 1, so it has adopted the node.
+            run("rm", "-r", *files)
+
+        # `doctor` fails until the relay is listed.
+        swaps = here | place | {"$audit doctor": "$audit doctor || true"}
+        printed = self.shell(script("operating.md", without=r"^tar|^docker|--recover|^\$audit status", swaps=swaps))
+        self.assertIn('ok    genesis: network "trial"', printed)
+        (row,) = re.findall(r"(?m)^myrelay,.*\n", printed)
+        for directory in Path().glob("**/directory.csv"):
+            with directory.open("a") as rows:
+                rows.write(row)
+        await_verification()
+
+        lose("data")
+        self.shell(script("operating.md", without=r"^(?!systemd-tmpfiles)"))
+        await_verification()
+
+        lose("data", "etc/node.toml", "etc/genesis.bin", "etc/directory.csv")
+        self.shell(script("fleets.md", without="--fleet|rsync", swaps=here))
+        await_verification()
+
     def pick(self) -> None:
         # apps_test.py builds and runs the program in C.
         self.assertRegex(self.shell(script("clients.md", without="^cmake")), r"\nr1,127\.0\.0\.1,DE,.*,verified,")
@@ -64,8 +108,7 @@ class Guides(NetworkTest):
         self.assertEqual(self.shell(script("preview.md", swaps=swaps)).count("A relay in Germany"), 2)
 
     def monitor(self) -> None:
-        Path("mail").write_text('#!/bin/sh\necho "$2" >> subjects\ncat > /dev/null\n')
-        Path("mail").chmod(0o755)
+        stand_in("mail", 'echo "$2" >> subjects; cat > /dev/null')
         self.shell(script("monitoring.md", swaps={"watch myrelay": "watch myrelay --once --at-once"}))
         self.assertRegex(Path("subjects").read_text(), r"^A test .*\n.*not-enrolled.*\n$")
 
