@@ -127,7 +127,8 @@ std::string config_text(const NodeConfig& config) {
   add("public_page", config.public_page, "Also serves the web page and explanations there.");
   add("http_mbit", config.http_mbit,
       "The most that is sent there, in Mbit/s, or 0 for no limit. Keep it under half of your line, or downloads make\n"
-      "# your relays look further away. Clients on loopback, such as a proxy, are not limited.");
+      "# your relays look further away. Clients on loopback, such as a proxy, are not limited. Under 5,\n"
+      "# it also slows what peers may download while your relays probe.");
   add("http_gb_a_month", config.http_gb_a_month,
       "The most that is sent there in any 31 days, in GB, or 0 for no limit.");
   add("local_http", list_of(config.local_http),

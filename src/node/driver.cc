@@ -37,7 +37,8 @@ NodeSettings settings_of(const NodeConfig& config) {
                         .families = config.families() != 0 ? config.families() : Families{kIpv4 | kIpv6},
                         .archive = config.archive,
                         .recent_epochs = config.recent_epochs,
-                        .checkpoint = config.checkpoint};
+                        .checkpoint = config.checkpoint,
+                        .spare_mbit = config.http_mbit};
   const std::vector<SecretKey> keys = read_keys_of(config);
   for (const RelayConfig& relay : config.relays) {
     if (const auto problem = claim_problem(relay.description.claim)) {

@@ -90,7 +90,7 @@ class Gossip {
   std::deque<Request> requests_;  // Oldest first.
   std::vector<Request> lapsed_;   // Still awaited until the next round, or the quickest liar would take them over.
   // Honest nodes have little to say before the probing ends, but each new link may ask again for all that came early.
-  Allowance while_probing_{100'000, Seconds{40}};
+  Allowance while_probing_ = peers_.allowance_while_probing(100'000, Seconds{40});
   std::map<LinkId, std::size_t> gained_by_;  // Bytes of new items.
   std::size_t gained_ = 0;
   DealingChoice dealings_{outbox_, peers_.overlay().context()};

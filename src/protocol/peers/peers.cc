@@ -219,6 +219,12 @@ void Peers::tell(LinkId link, Peer& peer) {
   peer.told_at = outbox_.now.steady;
 }
 
+Allowance Peers::allowance_while_probing(std::size_t bytes_per_second, Seconds burst) const {
+  constexpr std::uint32_t kPlannedSpareMbit = 5;  // Half of that line.
+  const std::uint32_t spare_mbit = settings_.spare_mbit == 0 ? kPlannedSpareMbit : settings_.spare_mbit;
+  return {bytes_per_second * std::min(spare_mbit, kPlannedSpareMbit) / kPlannedSpareMbit, burst};
+}
+
 bool Peers::is_probing() const {
   const Context& context = overlay_.context();
   return !overlay_.roles().relays.empty() && context.takes_reports() && own_.stage == Stage::kOpen &&

@@ -44,6 +44,8 @@ class Peers {
   const Overlay& overlay() const { return overlay_; }
   const Progress& own() const { return own_; }
   bool is_probing() const;  // Then a full line would spoil this node's times.
+  // For what is served meanwhile. The rate suits the slowest line that is planned for, and shrinks with a thinner one.
+  Allowance allowance_while_probing(std::size_t bytes_per_second, Seconds burst) const;
   const PeerTable& all() const { return peers_; }
   template <typename Predicate>
   std::vector<LinkId> where(Predicate holds_for_progress) const {

@@ -2,9 +2,10 @@
 // spoils its times, and as it decides a block, since votes wait while the store is read. Requests wait their turn, so
 // whoever asks most often gets no more for it.
 //
-// A node does not know its line, which even the ration may fill. But a time is the quickest of many, so it is enough
-// that the line is free for a few of them. A node that is much in demand therefore rests for a part of each epoch, and
-// sends its peers elsewhere. There are two such parts, and about half of the nodes serve during each.
+// A node knows its line only by its operator's word, so even the ration may fill it. But a time is the quickest of
+// many, so it is enough that the line is free for a few of them. A node that is much in demand therefore rests for a
+// part of each epoch, and sends its peers elsewhere. There are two such parts, and about half of the nodes serve during
+// each.
 #pragma once
 
 #include <deque>
@@ -39,7 +40,7 @@ class Ration {
 
   Outbox& outbox_;
   const Peers& peers_;
-  Allowance allowance_{kBytesPerSecond, kBurst};
+  Allowance allowance_ = peers_.allowance_while_probing(kBytesPerSecond, kBurst);
   Allowance at_rest_{kBytesPerSecondAtRest, kBurstAtRest};
   Allowance reserved_{kReservedBytesPerSecond, kBurstAtRest};
   std::optional<Epoch> rest_drawn_in_;

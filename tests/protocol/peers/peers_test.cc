@@ -349,21 +349,28 @@ TEST_F(PeersTest, WhileItProbesANodeServesLessThanAThinLineCarriesAndACrowdStarv
   for (std::uint64_t guest = 1; guest < 100; ++guest) dial_in({guest}, {});
   dial_in({0}, key_of(kHosted));
   outbox.begin({{}, outbox.now.steady + outbox.timeouts.before_probing});
-  Ration ration(outbox, peers);
-  std::size_t served = 0;
-  std::size_t to_relay = 0;
-  for (std::size_t tenth = 0; tenth < 10 * kSeconds; ++tenth) {
-    outbox.begin({{}, outbox.now.steady + Milliseconds{100}});
-    for (const auto& [link, peer] : peers.all()) ration.hold(link, GetState{});
-    while (const auto turn = ration.next()) {
-      ration.spend(kPageBytes);
-      served += kPageBytes;
-      to_relay += turn->first == LinkId{0} ? kPageBytes : 0;
+  // Each is about half of a line: of the slowest that is planned for, and last of one of 2 Mbit/s.
+  for (const auto& [spare_mbit, most] : {std::pair(0U, 650'000U), {100, 650'000}, {5, 650'000}, {1, 130'000}}) {
+    settings.spare_mbit = spare_mbit;
+    Ration ration(outbox, peers);
+    std::size_t served = 0;
+    std::size_t to_relay = 0;
+    for (std::size_t tenth = 0; tenth < 10 * kSeconds; ++tenth) {
+      outbox.begin({{}, outbox.now.steady + Milliseconds{100}});
+      for (const auto& [link, peer] : peers.all()) ration.hold(link, GetState{});
+      while (const auto turn = ration.next()) {
+        ration.spend(kPageBytes);
+        served += kPageBytes;
+        to_relay += turn->first == LinkId{0} ? kPageBytes : 0;
+      }
+    }
+    EXPECT_LT(served / kSeconds, most);
+    EXPECT_GT(served / kSeconds, most * 9 / 10);
+    EXPECT_GT(to_relay, served / 3);
+    if (spare_mbit == 5) {  // The default, on a line of 2 Mbit/s.
+      KNOWN_BUG("requests-fill-the-thinnest-lines", served / kSeconds < 250'000);
     }
   }
-  EXPECT_LT(served / kSeconds, 650'000);
-  EXPECT_GT(to_relay, served / 3);
-  KNOWN_BUG("requests-fill-the-thinnest-lines", served / kSeconds < 250'000);  // A line of 2 Mbit/s.
 }
 
 // Each pair has a turn in every four minutes. The line has 2 Mbit/s, of which a flood of gossip takes its ration.

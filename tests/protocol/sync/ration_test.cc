@@ -92,12 +92,13 @@ TEST(Ration, AHeldRequestThatThrowsClosesItsLinkAndOnlyTheMachinesOwnFaultStopsT
   EXPECT_THROW(links_closed_when_held_requests_throw(std::make_exception_ptr(Error("the disk has failed"))), Error);
 }
 
-TEST(Ration, GuestsThatComeAndGoCannotFillTheLineWithEarlyReportsWhileANodeProbes) {
-  constexpr std::size_t kSeconds = 20;
+constexpr std::size_t kSeconds = 20;
+
+std::size_t early_bytes_sent_to_guests(std::uint32_t spare_mbit) {
   constexpr std::uint32_t kRelays = 200;
   Chain chain(small_genesis(kRelays, 4));
   chain.close();
-  const auto node = make_protocol(chain.network, {.relays = {{key_of(0), description_of(0)}}},
+  const auto node = make_protocol(chain.network, {.relays = {{key_of(0), description_of(0)}}, .spare_mbit = spare_mbit},
                                   std::make_shared<const Directory>(), chain.archive, {});
   Now now{chain.context->state.closes_at - std::chrono::minutes{30}, SteadyTime{std::chrono::hours{1}}};
   node->step(now, Tick{});
@@ -114,8 +115,14 @@ TEST(Ration, GuestsThatComeAndGoCannotFillTheLineWithEarlyReportsWhileANodeProbe
     for (const Send& send : node->step(now, Received{link, encode(want)}).sends) sent += send.message->size();
     node->step(now, LinkClosed{link});
   }
+  return sent;
+}
+
+TEST(Ration, GuestsThatComeAndGoCannotFillTheLineWithEarlyReportsWhileANodeProbes) {
+  const std::size_t sent = early_bytes_sent_to_guests(0);
   EXPECT_GT(sent, 1'000'000);
   EXPECT_LT(sent, 4'500'000 + 100'000 * kSeconds);
+  EXPECT_LT(early_bytes_sent_to_guests(1), 1'300'000 + 20'000 * kSeconds);
 }
 
 }  // namespace
