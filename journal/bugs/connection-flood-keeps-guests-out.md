@@ -23,4 +23,17 @@ Status: open
   Lots alone cannot pass the fair share of ten, and they let a flood break links that were there before it. Work would help, since a flood must pay at every node. But it needs a new message, and a node without relays would have to outspend each of the flood's machines.
 - **Tried, and not kept.** Turning away the provider that had dialled most often, in place of the one with most guests. In a unit trial of 4,000 dials, an honest node that redialled after every 20 was linked 100% of the time against 200 providers, for 89%.
   Against 1,000 or 4,000 it was 0%, for 88%: its own redials made it the worst. That variant never forgot a dial, and one that does was not built.
+- **Tried, and not kept.** [Guests take the places that no neighbour or member uses](../overlay/guests-in-spare-places.patch), so that a node keeps up to 704 in place of 128. The honest node dials at another point of the flood at each of 64 nodes.
+
+  | | As built | With the patch |
+  |---|---|---|
+  | Nodes that keep it beside 800 providers | 14 | 55 |
+  | Beside 4,000 | 1 | 11 |
+  | Time for each dial of those floods, one run on a busy machine | 50 µs | 280 µs |
+  | Sent by a member from the close to the seal, beside 700 guests that ask for nothing, in three seeds | 154 to 248 KB | 264 to 337 KB |
+  | The seal, after | 0.75 to 1 s | 1 s |
+
+  The expected failure passes with it, but five times the providers bring the fault back. Meanwhile each dial of any flood takes over five times as long, on the thread that votes.
+- **Why no size of room ends it.** Take a node with room for G guests, and P + 1 diallers at as many providers, who send the same bytes in a random order. Nothing that the node sees depends on which is the honest one, so it keeps that one with a chance of at most G / (P + 1).
+  With 128 and 800 that is 10.2 of 64 nodes. G is bounded by the node's memory and descriptors, and the flood chooses P. Only something that the flood lacks can do better, such as a listed key, which relays already show.
 - **Tests.** `FloodTest`, of which three fail without the lot and one shows the limit, the `AKeylessCrowd` tests of `PeersTest`, and `Links.AFloodFromManySourcesLeavesRoomForAnother`.

@@ -23,4 +23,16 @@ Status: open
   The first try counted refusals, so whoever was let in looked quiet again. It also had one threshold, which a crowd could straddle.
 - **Cost of that.** A few megabytes under a flood. In an honest overload, the clients of the largest providers are refused first.
 - **What no rule on addresses can do.** A crowd over half of all IPv4 /16s asks from each as rarely as clients do, so it sends the very requests of so many more clients. Likewise, 200 new addresses that ask for blocks are 200 auditors until they have taken more, and still hold an `export` for 18 minutes. Proof of work would raise their price, and was not tried.
+- **Tried for blocks, and not kept.** [Three other ways to admit](../mirrors/other-orders.patch) to the later lanes. These are the seconds for one block of 3.3 MB at 5 Mbit/s, beside 200 addresses that keep asking and wait as told. Each is the mean and the worst of ten arrivals in the crowd's first 400 s.
+
+  | | The crowd comes at once | One address comes every 2 s | Other tests of `SharedLine` that fail |
+  |---|---|---|---|
+  | As built | 521, 679 | 1,084, 2,714 | 0 |
+  | Nobody is refused | 890, 1,071 | 2,075, 2,398 | 7 |
+  | The kept room is for an address's first request in a lane | 283, 502 | 1,160, 2,206 | 3 |
+  | The refused queue, and the longest waiting go first | 1,783, 1,965 | 1,433, 2,659 | 4 |
+
+  Refusing nobody passes the expected failure, and nearly doubles the mean wait. Favouring first requests helps only until the crowd spreads its own. The worst wait as built is 45 minutes, so the 18 above are not a bound.
+- **Why no order can end it.** Let 200 new addresses and an auditor ask for a block at the same time, with the same bytes. A block takes 5.3 s of the line, so the k-th to finish has waited at least 5.3 k seconds.
+  The mirror cannot tell which is the auditor, who can therefore expect at least 533 s under any rule. Only another mirror or a wider line gives less.
 - **Tests.** In `SharedLine`: `TheAddressesOfManyProvidersLeaveRoomForOthers` and `ACrowdAtThousandsOfProvidersTakesNoRoomFromClients`. `NewAddressesKeepOutTheirLikeOnlyUntilTheyHaveTakenMore` is expected to fail for blocks.
