@@ -8,9 +8,6 @@ shift 3
 mkdir "$out"
 cd "$out"
 
-machine=machine.sh conclude=conclude.sh
-[[ " $* " != *" --time-sheets "* ]] || machine=timed_machine.sh conclude=timed_conclude.sh
-
 ip link add switch up type bridge
 seq -f '10.0.0.%g' "$machines" >addresses.txt
 LD_LIBRARY_PATH=$programs "$programs/driftway-lab" plan --addresses addresses.txt --out plan.json \
@@ -19,8 +16,8 @@ for ((index = 0; index < machines; ++index)); do
   unshare --net sh -ec "ip link set lo up
     ip link add line up type veth peer name port$index netns 1
     ip address add 10.0.0.$((index + 1))/24 dev line
-    exec \"\$@\"" - "$scripts/$machine" "$programs" plan.json "$index" data records >"machine-$index.txt" 2>&1 &
+    exec \"\$@\"" - "$scripts/machine.sh" "$programs" plan.json "$index" data records >"machine-$index.txt" 2>&1 &
   until ip link set "port$index" up master switch 2>/dev/null; do sleep 0.05; done
 done
 wait
-"$scripts/$conclude" "$programs" plan.json records
+"$scripts/conclude.sh" "$programs" plan.json records

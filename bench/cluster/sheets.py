@@ -81,7 +81,7 @@ class Machine:
                 machine.judgings.append(line)
         for line in json_lines(record_file.with_suffix(".clients")):
             if "fetched" in line:
-                machine.fetched_at[line["fetched"]] = line["at"]
+                machine.fetched_at.setdefault(line["fetched"], line["at"])  # It asks again after a power cut.
             else:
                 machine.requests.append(line)
         return machine
@@ -107,13 +107,14 @@ class Machine:
 class Wait:
     """One machine's, from one close. Times are in milliseconds from that."""
 
-    def __init__(self, machine: Machine, epoch: int, close: int) -> None:
+    def __init__(self, machine: Machine, place: int) -> None:
         self.machine = machine
-        self.close = close
-        self.served: Json = machine.record["epochs"][epoch]
+        self.served: Json = machine.record["epochs"][place]
+        self.epoch: int = self.served["epoch"]
+        self.close: int = self.served["closed_at_ms"]
         self.steps: dict[str, float] = dict(self.served["steps_ms"], served=1000 * self.served["wait_seconds"])
-        if epoch in machine.fetched_at:
-            self.steps["fetched"] = machine.fetched_at[epoch] - close
+        if self.epoch in machine.fetched_at:
+            self.steps["fetched"] = machine.fetched_at[self.epoch] - self.close
         self.ends = self.steps.get("fetched", self.steps["served"])
         self.is_member: bool = self.served["had_seat"]
         self.was_down: bool = self.served["was_down"]

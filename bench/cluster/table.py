@@ -2,7 +2,7 @@
 
 Usage: table.py PLAN RECORDS
 
-RECORDS holds the unpacked archives of timed_machine.sh, or is that of `driftway-lab run --time-sheets`. The uses of the
+RECORDS holds the unpacked archives of machine.sh, or is that of `driftway-lab run --time-sheets`. The uses of the
 time add up only if each node has a machine of one core to itself.
 """
 
@@ -80,7 +80,8 @@ def print_limit(plan: Json, epoch: int, waits: list[Wait], typical_judging_ms: f
     ends = [wait.ends for wait in waits]
     print(f"\nThe limit is {seconds(limit)} s:", ", ".join(f"{name} {seconds(ms)}" for name, ms in parts.items()) + ".")
     print(f"The 90% took {quantile(ends, 0.9) / limit:.1f} times that, and the last {max(ends) / limit:.1f}.")
-    print(f"Of those that stayed up, 99% took {seconds(quantile((w.ends for w in waits if not w.was_down), 0.99))} s.")
+    half, most = (seconds(quantile((w.ends for w in waits if not w.was_down), share)) for share in (0.5, 0.99))
+    print(f"Of those that stayed up, half took {half} s, and 99% took {most} s.")
 
 
 def use_cells(mean: dict[str, float]) -> list[str]:
@@ -153,7 +154,7 @@ def print_tail(waits: list[Wait], end: float, typical_judging_ms: float) -> None
         row(cause, len(group), members, seconds(typical), seconds(last.ends), last.machine.record["node"])
 
 
-def print_requests(machines: list[Machine], closes: list[int]) -> None:
+def print_requests(machines: list[Machine], closes: dict[int, int]) -> None:
     """Leaves out those to a mirror that was down."""
     by_node = {machine.record["node"]: machine for machine in machines}
     groups = defaultdict(list)
@@ -161,7 +162,7 @@ def print_requests(machines: list[Machine], closes: list[int]) -> None:
         for request in machine.requests:
             if not by_node.get(request["mirror"], Machine({})).was_up_at(request["at"]):
                 continue
-            near = [epoch for epoch, close in enumerate(closes) if 0 <= request["at"] - close < NEAR_A_CLOSE_MS]
+            near = [epoch for epoch, close in closes.items() if 0 <= request["at"] - close < NEAR_A_CLOSE_MS]
             groups[f"In {NEAR_A_CLOSE_MS // 1000} s from close {near[0]}" if near else "Otherwise"].append(request)
     heading("Clients' requests", "Served", "Mean KB", "Median, ms", "99%, ms", "Not served, by status (0 is no answer)")
     for title, requests in sorted(groups.items()):
@@ -178,16 +179,18 @@ def main() -> None:
     machines = [Machine.read(file) for file in sorted(Path(sys.argv[2]).rglob("node-*.json"))]
     if not any(machine.readings for machine in machines):
         sys.exit(f"{sys.argv[2]} holds no time sheets: plan the run with --time-sheets, and unpack its archives")
-    closes = [plan["first_close_ms"] + 1000 * epoch * plan["epoch_seconds"] for epoch in range(plan["epochs"] + 1)]
+    closes = {}
     judgings = [ms for ms in map(judging_ms, machines) if ms]
     typical_judging_ms = median(judgings or [0])
     print(f"{plan['relays']} relays, {plan['seats']} seats, and records of {len(machines)} machines.")
     spread = ", ".join(seconds(quantile(judgings, share)) for share in (0, 0.5, 0.9, 1))
     print(f"Processor seconds for one judging, on the fastest, the median, the 90% and the slowest: {spread}.")
-    for epoch in range(1, len(closes)):
-        waits = [Wait(machine, epoch, closes[epoch]) for machine in machines if epoch < len(machine.record["epochs"])]
-        if not waits:
-            break
+    for place in range(1, plan["epochs"] + 1):
+        waits = [Wait(machine, place) for machine in machines if place < len(machine.record["epochs"])]
+        if not waits or not waits[0].served["complete"]:
+            continue  # It has no hourly file to wait for.
+        epoch = waits[0].epoch
+        closes[epoch] = waits[0].close
         end = quantile((wait.ends for wait in waits), 0.9)
         verdicts = len({wait.served["verdict"] for wait in waits})
         print(

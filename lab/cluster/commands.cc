@@ -153,6 +153,11 @@ void add_plan(CLI::App& program) {
   add_machine_options(command, options->plan);
   add_loss_options(command, options->plan.loss);
   command
+      .add_option("--restart-at", options->plan.loss.restart_at,
+                  "When bench/cluster/maintainer.py restarts the stalled log. It counts like --lose-at")
+      ->needs("--lose")
+      ->excludes("--back-after-seconds");
+  command
       .add_option("--calibration-seconds", options->plan.calibration_seconds,
                   "To measure the real paths in, before the warm-up")
       ->default_val(kCalibrationSeconds);

@@ -25,11 +25,11 @@ Inspector::Inspector(const Layout& layout, const Network& network, const NodePat
 
 EpochRecord Inspector::examine(Epoch epoch, std::string_view verdict, WallTime served_at) {
   const std::unique_ptr<Archive> archive = open_archive(paths_.store);
-  for (Handover& handover : load_handovers(network_.genesis, *archive, examined_, epoch)) {
-    handover.check(network_.id, committee_);
-    committee_ = std::move(handover.successor);
+  if (const Epoch term = network_.genesis.term_start(epoch); std::exchange(term_, term) != term) {
+    std::optional<CommitteeKeys> proven = proven_committee(network_, *archive, epoch);
+    if (!proven) throw Error("it served epoch {}, and its disk does not lead to that committee", epoch.value);
+    committee_ = std::move(*proven);
   }
-  examined_ = epoch;
   const auto seal = stored<Seal>(*archive, Table::kSeal, epoch);
   const auto decision = stored<Decision>(*archive, Table::kDecision, epoch);
   seal.check(network_.id, committee_);
@@ -51,7 +51,9 @@ EpochRecord Inspector::examine(Epoch epoch, std::string_view verdict, WallTime s
       return std::ranges::count(committee_, network_.genesis.founders[relay].entry.key) > 0;
     }));
   };
-  return {.verdict = verdict_name(verdict),
+  return {.epoch = epoch.value,
+          .closed_at_ms = sealed.closed_at.time_since_epoch().count(),
+          .verdict = verdict_name(verdict),
           .block = to_hex(sealed.block),
           .complete = table.complete,
           .reports_saved = decision.header.reports,
@@ -66,15 +68,15 @@ EpochRecord Inspector::examine(Epoch epoch, std::string_view verdict, WallTime s
 
 void Inspector::check_disk(std::span<const EpochRecord> epochs) const {
   const std::unique_ptr<Archive> archive = open_archive(paths_.store);
-  for (Epoch epoch; epoch.value < epochs.size(); epoch = epoch + 1) {
-    const auto block = stored<Block>(*archive, Table::kBlock, epoch);
-    if (to_hex(block.header.hash()) != epochs[epoch.value].block || !block.body_matches_header()) {
-      throw Error("the saved reports of epoch {} have changed on its disk", epoch.value);
+  for (const EpochRecord& served : epochs) {
+    const auto block = stored<Block>(*archive, Table::kBlock, {served.epoch});
+    if (to_hex(block.header.hash()) != served.block || !block.body_matches_header()) {
+      throw Error("the saved reports of epoch {} have changed on its disk", served.epoch);
     }
   }
   std::filesystem::remove(paths_.recomputed);
   Process recompute({this_program().replace_filename("driftway-audit"), "recompute", "--genesis", paths_.genesis,
-                     "--data", paths_.store, "--epoch", std::to_string(epochs.size() - 1)},
+                     "--data", paths_.store, "--epoch", std::to_string(epochs.back().epoch)},
                     paths_.recomputed, paths_.log);
   const std::optional<Exit> exit = recompute.wait(std::ssize(epochs) * kLongestReplayOfAnEpoch);
   if (!exit || !exit->succeeded()) throw Error("driftway-audit recompute failed: see {}", paths_.log.string());

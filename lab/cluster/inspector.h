@@ -12,7 +12,6 @@ class Inspector {
   Inspector(const Layout& layout, const Network& network, const NodePaths& paths);
 
   // Checks that a quorum of the committee that descends from genesis sealed these bytes, and scores them.
-  // Epochs must come in ascending order.
   EpochRecord examine(Epoch epoch, std::string_view verdict, WallTime served_at);
 
   // Checks that the disk still holds these epochs' blocks, report for report, and that `driftway-audit recompute`
@@ -23,8 +22,8 @@ class Inspector {
   const Layout& layout_;
   const Network& network_;
   const NodePaths& paths_;
-  Epoch examined_;
-  CommitteeKeys committee_;  // Of `examined_`.
+  Epoch term_;               // Its first epoch.
+  CommitteeKeys committee_;  // Of `term_`.
 };
 
 std::string verdict_name(std::string_view canonical_bytes);  // Its hash, as in an EpochRecord.

@@ -120,7 +120,7 @@ Tampering tampering_of(const Layout& layout, NodeIndex node, const Network& foun
   const bool stalls = (faults.stall && layout.machine(node).colludes) || is_in_stalling_third(layout, founded, node);
   return [&layout, &faults, node, stalls, network = founded.id](Epoch epoch, std::vector<Send>& sends) {
     if (epoch.value < faults.from_epoch) return;
-    if (stalls) std::erase_if(sends, is_withheld_by_staller);
+    if (stalls && !layout.plan().loss.needs_restart_by(epoch)) std::erase_if(sends, is_withheld_by_staller);
     if (!layout.machine(node).colludes) return;
     for (Send& send : sends) {
       if (faults.two_reports && send.link.value % 2 == 1) swap_in_second_reports(layout, node, network, send);

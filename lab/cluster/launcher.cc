@@ -52,7 +52,7 @@ class Progress {
     show_faults(sightings);
     show_epoch(sightings);
     if (now() >= next_line_) show_stages(sightings);
-    return std::ranges::all_of(sightings, &Sighting::done) && shown_.value >= most_epochs(sightings);
+    return std::ranges::all_of(sightings, &Sighting::done) && shown_ >= most_epochs(sightings);
   }
 
  private:
@@ -92,13 +92,13 @@ class Progress {
   }
 
   void show_epoch(const std::vector<Sighting>& sightings) {
-    const auto is_past = [&](const Sighting& seen) { return seen.done || seen.record.epochs.size() > shown_.value; };
-    if (shown_.value >= most_epochs(sightings) || !std::ranges::all_of(sightings, is_past)) return;
+    const auto is_past = [&](const Sighting& seen) { return seen.done || seen.record.epochs.size() > shown_; };
+    if (shown_ >= most_epochs(sightings) || !std::ranges::all_of(sightings, is_past)) return;
     std::vector<NodeRecord> records(sightings.size());
     std::ranges::transform(sightings, records.begin(), &Sighting::record);
-    write_output(shown_ == Epoch{0} ? "Epoch 0 has opened the first beacon\n"
-                                    : epoch_text(summarize_epoch(shown_, records)));
-    shown_ = shown_ + 1;
+    write_output(shown_ == 0 ? "Epoch 0 has opened the first beacon\n"
+                             : epoch_text(summarize_epoch(layout_.plan(), shown_, records)));
+    ++shown_;
   }
 
   void show_stages(const std::vector<Sighting>& sightings) {
@@ -121,7 +121,7 @@ class Progress {
   WallTime next_line_ = began_ + kBetweenProgressLines;
   std::string listed_;
   std::map<NodeIndex, std::size_t> faults_shown_;
-  Epoch shown_;  // The next to show.
+  std::size_t shown_ = 0;  // The place of the next epoch to show.
 };
 
 // Until `linger` after all are done, or until interrupted.

@@ -69,6 +69,11 @@ Layout::Layout(Plan plan) : plan_(std::move(plan)), scenarios_(playable_scenario
       (plan_.switch_at < 3 || plan_.term_epochs == 0 || plan_.switch_at % plan_.term_epochs != 0)) {
     throw Error("--switch-at must be at least 3, and a multiple of --term-epochs");
   }
+  if (const LossPlan& loss = plan_.loss;
+      loss.restart_at != 0 &&
+      (loss.restart_at <= loss.epoch().value || plan_.epochs <= loss.epoch().value || plan_.term_epochs == 0)) {
+    throw Error("--restart-at and --epochs must both be over {}, the epoch of the loss", loss.epoch().value);
+  }
   for (const std::string& address : plan_.addresses) {
     by_ip_.emplace(parse_ip(address), machines_.size());
     machines_.push_back({.ip = parse_ip(address)});
@@ -153,6 +158,14 @@ Endpoint Layout::local_http(NodeIndex node) const {
   Endpoint local = endpoint(node, 2);
   if (!is_loopback(local.ip)) local.ip = parse_ip("127.0.0.1");
   return local;
+}
+
+NodeIndex Layout::maintainer() const {
+  return static_cast<NodeIndex>(std::ranges::find(machines_, false, &Machine::is_lost) - machines_.begin());
+}
+
+std::string Layout::directory_url() const {
+  return fmt::format("http://{}/directory.csv", to_string(endpoint(maintainer(), 4)));
 }
 
 Description Layout::description(NodeIndex node, std::size_t place) const {

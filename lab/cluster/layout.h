@@ -32,6 +32,9 @@ class Layout {
   Endpoint public_http(NodeIndex node) const { return endpoint(node, 1); }
   Endpoint local_http(NodeIndex node) const;
   Endpoint calibration_endpoint(NodeIndex node) const { return endpoint(node, 3); }
+  // If the plan has a restart, the first machine that is not lost is also the maintainer's, and serves the directory.
+  NodeIndex maintainer() const;
+  std::string directory_url() const;
   Description description(NodeIndex node, std::size_t place) const;  // Of machine(node).relays[place].
 
   std::optional<NodeIndex> node_at(const IpAddress& ip) const;

@@ -17,6 +17,24 @@ Directory directory_of(const Roster& founders) {
   return directory;
 }
 
+// Every node starts with the signed edition as its last good copy, so that they do not all download it at once.
+void follow_the_maintainer(const Layout& layout, const Network& network, NodeIndex node, const NodePaths& paths,
+                           std::string_view rows, NodeConfig& config) {
+  constexpr std::chrono::days kValidFor{30};
+  const SecretKey key(KeySeed{hash_of("lab directory key", layout.plan().seed).bytes});
+  const WallTime published = std::chrono::floor<Seconds>(layout.plan().first_close() - std::chrono::hours{1});
+  const std::string edition = signed_directory_text(
+      rows, {.network = network.id, .published_at = published, .valid_until = published + kValidFor}, key);
+  config.directories = {{.url = layout.directory_url(), .key = key.public_key()}};
+  std::filesystem::create_directories(paths.store);
+  write_file_atomically(paths.home / directory_feeds(config, &network).front().spare, edition);
+  if (node != layout.maintainer()) return;
+  std::filesystem::create_directories(paths.home / "site");
+  write_file_atomically(paths.home / "site/directory.csv", edition);
+  std::filesystem::remove(paths.home / "directory.key");
+  write_key_file(paths.home / "directory.key", key);
+}
+
 }  // namespace
 
 NodePaths::NodePaths(const std::filesystem::path& data_folder, const std::filesystem::path& records_folder,
@@ -105,8 +123,12 @@ void set_up_node(const Layout& layout, const Network& network, NodeIndex node, c
   }
   write_plan(paths.plan, layout.plan());
   write_file_atomically(paths.genesis, text_of(encode(network.genesis)));
-  write_file_atomically(paths.home / config.directories.front().file,
-                        directory_text(directory_of(network.genesis.founders)));
+  const std::string rows = directory_text(directory_of(network.genesis.founders));
+  if (layout.plan().loss.restart_at == 0) {
+    write_file_atomically(paths.home / config.directories.front().file, rows);
+  } else {
+    follow_the_maintainer(layout, network, node, paths, rows, config);
+  }
   write_file_atomically(paths.config, config_text(config));  // Last, since it marks the folder as set up.
 }
 

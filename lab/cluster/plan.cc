@@ -7,6 +7,7 @@
 #include "files/content.h"
 #include "files/csv_records.h"
 #include "lab/cluster/json_file.h"
+#include "log/restart.h"
 
 namespace driftway {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MeshFiles, hosts, rtts)
@@ -16,13 +17,23 @@ namespace driftway::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultPlan, kill_at, kill_share, down_seconds, from_epoch, stall, mute,
                                                 two_reports, evade, stalling_third, wrong_clocks, lying_seats)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossPlan, share, at, one_region, back_after_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossPlan, share, at, one_region, back_after_seconds, restart_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinePlan, mbit, slow_mbit, slow_share, busy_share, relays_per_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settings, mesh, least_verified, most_accepted,
                                    epochs, epoch_seconds, deadline_seconds, seats, term_epochs, switch_at, most_changes,
                                    first_close_ms, warm_up_seconds, calibration_seconds, addresses, spare_addresses,
                                    more_addresses, first_port, uneven, lone_seats, lone_relays, worker_threads, lines,
                                    faults, loss, downloads, time_sheets)
+
+Epoch Plan::epoch_at(std::size_t place) const {
+  const Epoch counted{static_cast<std::uint32_t>(place)};
+  if (!loss.needs_restart_by(counted)) return counted;
+  return least_first_epoch(loss.epoch(), {}, term_epochs) + (counted.value - loss.epoch().value);
+}
+
+bool Plan::is_first_of_restart(Epoch epoch) const {
+  return loss.needs_restart_by(epoch) && epoch == epoch_at(loss.epoch().value);
+}
 
 Plan read_plan(const std::filesystem::path& file) {
   auto given = read_json<nlohmann::json>(file);
@@ -31,6 +42,7 @@ Plan read_plan(const std::filesystem::path& file) {
     given.emplace("loss", LossPlan{});                         // It is written only if there is one.
     given.emplace("time_sheets", false);                       // Likewise.
     given.emplace("switch_at", 0);                             // Likewise.
+    if (given["loss"].is_object()) given["loss"].emplace("restart_at", 0);
     if (given.contains("faults") && given["faults"].is_object()) {
       for (const char* newer : {"mute", "lying_seats"}) given["faults"].emplace(newer, false);
     }

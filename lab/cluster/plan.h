@@ -35,8 +35,12 @@ struct LossPlan {
   double at = 1.5;                       // In epochs from the first close: 1.5 is the middle of epoch 2.
   bool one_region = false;               // They are the relays nearest to one place.
   std::uint32_t back_after_seconds = 0;  // 0 is never.
+  // If not 0, the epoch of the loss must stall, and the directory's maintainer restarts the log then. It counts like
+  // `at`. That may take every node that is left, so from that epoch on no seat stalls and nobody else is killed.
+  double restart_at = 0;
 
   Epoch epoch() const { return {static_cast<std::uint32_t>(at) + 1}; }
+  bool needs_restart_by(Epoch later) const { return restart_at != 0 && later >= epoch(); }
 };
 
 struct LinePlan {
@@ -88,6 +92,9 @@ struct Plan {
   Case played() const { return {family, seed, relays, colluders, settings, mesh.read(), true}; }
   WallTime first_close() const { return WallTime{Milliseconds{first_close_ms}}; }
   WallTime loss_time() const { return first_close() + Milliseconds{std::llround(1000 * loss.at * epoch_seconds)}; }
+  // The run's epochs have places from 0 to `epochs`. Those are their numbers too, until a restart leaves some out.
+  Epoch epoch_at(std::size_t place) const;
+  bool is_first_of_restart(Epoch epoch) const;  // It is empty, and has the close of the one that stalled.
   RuleVersion first_rules() const { return switch_at == 0 ? kNewestRules : kNewestRules - 1; }
   Digest committee_seed() const { return hash_of("lab committee", seed); }
 };

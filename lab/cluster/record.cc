@@ -9,10 +9,10 @@ namespace driftway::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, cpu_seconds, traffic_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochRecord, verdict, block, complete, reports_saved, view, lost_seats,
-                                                colluding_seats, accuracy, dead_addresses, wait_seconds,
-                                                since_loss_seconds, was_down, steps_ms, had_seat, usage_so_far,
-                                                probe_error_us, download_ms, failed_downloads)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochRecord, epoch, closed_at_ms, verdict, block, complete,
+                                                reports_saved, view, lost_seats, colluding_seats, accuracy,
+                                                dead_addresses, wait_seconds, since_loss_seconds, was_down, steps_ms,
+                                                had_seat, usage_so_far, probe_error_us, download_ms, failed_downloads)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, network, node, store_was_made, finished, restarts, kills, leader_kills,
                                    peak_memory_bytes, usage, counters, epochs, faults)
 

@@ -17,6 +17,8 @@ struct Usage {
 };
 
 struct EpochRecord {
+  std::uint32_t epoch = 0;
+  std::int64_t closed_at_ms = 0;
   std::string verdict;  // The hash of the bytes that the node served.
   std::string block;
   bool complete = false;
@@ -49,7 +51,7 @@ struct NodeRecord {
   double peak_memory_bytes = 0;
   Usage usage;
   std::map<std::string, std::uint64_t> counters;  // Of its last process.
-  std::vector<EpochRecord> epochs;                // From epoch 0.
+  std::vector<EpochRecord> epochs;                // By their places in the plan.
   std::vector<std::string> faults;                // Promises that this node alone broke.
 };
 

@@ -51,7 +51,7 @@ void excuse_the_loss(const Layout& layout, Excuses& excuses) {
 }
 
 // The run's rules, switch and loss, without packets. The lost answer in the epoch of the loss, and file no report.
-// Colluders make their times up, and so go on reporting answers from them.
+// Colluders make their times up, and so go on reporting answers from them. A restart leaves out that epoch.
 class RuleOfTheRun final : public Rule {
  public:
   explicit RuleOfTheRun(const Layout& layout)
@@ -63,13 +63,15 @@ class RuleOfTheRun final : public Rule {
                              const Measurements& measurements) override {
     const Epoch epoch = rule_.state.epoch;
     const Scenario truth = layout_.truth_in(epoch);
+    const LossPlan& loss = layout_.plan().loss;
+    const bool lost_answer = epoch <= loss.epoch() && !loss.needs_restart_by(epoch);
     Measurements left = measurements;
     for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) {
       for (std::uint32_t entry = schedule.first[relay]; entry < schedule.first[relay + 1]; ++entry) {
         if (truth.cast[relay].dark) {
           left[entry] = {RoundTrip::kNotAsked};
-        } else if (truth.cast[schedule.partners[entry].value].dark && epoch > layout_.plan().loss.epoch() &&
-                   left[entry].asked() && !truth.cast[relay].colludes) {
+        } else if (truth.cast[schedule.partners[entry].value].dark && !lost_answer && left[entry].asked() &&
+                   !truth.cast[relay].colludes) {
           left[entry] = {RoundTrip::kNoAnswer};
         }
       }
@@ -81,6 +83,19 @@ class RuleOfTheRun final : public Rule {
   const Layout& layout_;
   BuiltInRule rule_;
 };
+
+void play_in_process(const Layout& layout, std::span<EpochSummary> epochs) {
+  std::vector<EpochSummary*> measured;
+  for (EpochSummary& epoch : epochs) {
+    if (!layout.plan().is_first_of_restart({epoch.epoch})) measured.push_back(&epoch);
+  }
+  Plot plot(layout.plan().played());
+  RuleOfTheRun rule(layout);
+  play(plot, rule, Epoch{static_cast<std::uint32_t>(measured.size())}, [&](const Round& round) {
+    measured[round.epoch.value - 1]->in_process =
+        accuracy_of(layout.truth_in(round.epoch), round.epoch, round.findings);
+  });
+}
 
 }  // namespace
 
@@ -95,7 +110,7 @@ std::vector<std::string> broken_in(const Plan& plan, const EpochSummary& epoch, 
   if (epoch.dead_addresses > 0) {
     broken.push_back(fmt::format("{} addresses at which nothing answers were offered", epoch.dead_addresses));
   }
-  if (partitioned) return broken;
+  if (partitioned || plan.is_first_of_restart({epoch.epoch})) return broken;
   if (epoch.longest_wait_seconds > plan.deadline_seconds) {
     broken.push_back(fmt::format("a node served it {:.1f} s after the close", epoch.longest_wait_seconds));
   }
@@ -108,14 +123,14 @@ std::vector<std::string> broken_in(const Plan& plan, const EpochSummary& epoch, 
   return broken;
 }
 
-EpochSummary summarize_epoch(Epoch epoch, std::span<const NodeRecord> records) {
-  EpochSummary summary{.epoch = epoch.value};
+EpochSummary summarize_epoch(const Plan& plan, std::size_t place, std::span<const NodeRecord> records) {
+  EpochSummary summary{.epoch = plan.epoch_at(place).value};
   Histogram probe_error_us;
   Histogram download_ms;
   std::vector<double> waits_seconds;
   for (const NodeRecord& record : records) {
-    if (epoch.value >= record.epochs.size()) continue;
-    const EpochRecord& served = record.epochs[epoch.value];
+    if (place >= record.epochs.size()) continue;
+    const EpochRecord& served = record.epochs[place];
     if (summary.nodes++ == 0) {
       summary.verdict = served.verdict;
       summary.block = served.block;
@@ -152,8 +167,9 @@ Summary summarize(const Layout& layout, std::span<const NodeRecord> records, Exc
   excuse_the_loss(layout, excuses);
   const Plan& plan = layout.plan();
   Summary summary;
-  for (Epoch epoch; epoch.value <= plan.epochs; epoch = epoch + 1) {
-    EpochSummary merged = summarize_epoch(epoch, records);
+  for (std::size_t place = 0; place <= plan.epochs; ++place) {
+    const Epoch epoch = plan.epoch_at(place);
+    EpochSummary merged = summarize_epoch(plan, place, records);
     if (merged.nodes == 0) {
       summary.broken.push_back(fmt::format("epoch {}: no node served it", epoch.value));
       break;
@@ -168,14 +184,16 @@ Summary summarize(const Layout& layout, std::span<const NodeRecord> records, Exc
             fmt::format("the log went on only {:.0f} s after the return", summary.recovery_seconds));
       }
     }
-    if (epoch.value > 0) summary.epochs.push_back(std::move(merged));
+    if (place > 0 && plan.is_first_of_restart(epoch - 1)) {
+      summary.restart_seconds = merged.since_loss_seconds - (plan.loss.restart_at - plan.loss.at) * plan.epoch_seconds;
+      if (summary.restart_seconds > kMostEpochsToRestart * plan.epoch_seconds) {
+        summary.broken.push_back(
+            fmt::format("a node had a verdict only {:.0f} s after the restart's command", summary.restart_seconds));
+      }
+    }
+    if (place > 0) summary.epochs.push_back(std::move(merged));
   }
-  Plot plot(plan.played());
-  RuleOfTheRun rule(layout);
-  play(plot, rule, Epoch{static_cast<std::uint32_t>(summary.epochs.size())}, [&](const Round& round) {
-    summary.epochs[round.epoch.value - 1].in_process =
-        accuracy_of(layout.truth_in(round.epoch), round.epoch, round.findings);
-  });
+  play_in_process(layout, summary.epochs);
   std::set<NodeIndex> accounted_for(excuses.lost_nodes.begin(), excuses.lost_nodes.end());
   for (const NodeRecord& record : records) {
     summary.nodes.push_back(summarize_node(layout.machine(record.node), record));

@@ -6,6 +6,8 @@
 
 namespace driftway::lab {
 
+inline constexpr double kMostEpochsToRestart = 2;  // The promise: from the command to a complete verdict.
+
 struct EpochSummary {
   std::uint32_t epoch = 0;
   std::uint32_t nodes = 0;  // That served it.
@@ -52,6 +54,7 @@ struct Summary {
   std::uint32_t kills = 0;
   std::uint32_t leader_kills = 0;
   double recovery_seconds = 0;      // From the return of the lost until every node served the epoch that they left.
+  double restart_seconds = 0;       // From the planned command until every node served the next complete verdict.
   std::vector<std::string> broken;  // Empty if every promise held.
 };
 
@@ -61,7 +64,7 @@ struct Excuses {
   std::vector<NodeIndex> lost_nodes;              // May have no record, or an unfinished one.
 };
 
-EpochSummary summarize_epoch(Epoch epoch, std::span<const NodeRecord> records);
+EpochSummary summarize_epoch(const Plan& plan, std::size_t place, std::span<const NodeRecord> records);
 std::vector<std::string> broken_in(const Plan& plan, const EpochSummary& epoch, bool partitioned = false);
 Summary summarize(const Layout& layout, std::span<const NodeRecord> records, Excuses excuses = {});
 

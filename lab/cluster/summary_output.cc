@@ -11,7 +11,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochSummary, epoch, nodes, identical, verdic
                                    failed_downloads, download_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeSummary, node, relays, colludes, line_mbit, restarts, seated_epochs, cpu_seconds,
                                    traffic_mb, peak_memory_mb, probe_error_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, epochs, nodes, restarts, kills, leader_kills, recovery_seconds, broken)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, epochs, nodes, restarts, kills, leader_kills, recovery_seconds,
+                                   restart_seconds, broken)
 
 namespace {
 
@@ -46,6 +47,7 @@ std::string costs_text(std::string_view title, const std::vector<NodeSummary>& n
 std::string accuracy_text(const std::vector<EpochSummary>& epochs) {
   std::string text = "Verified and accepted     on the nodes      in process\n";
   for (const EpochSummary& epoch : epochs) {
+    if (!epoch.complete) continue;
     text += fmt::format("  epoch {:<14}", epoch.epoch);
     for (const Accuracy* accuracy : {&epoch.accuracy, &epoch.in_process}) {
       text += fmt::format("{:8.2f}%{:6.2f}%", 100 * accuracy->honest_verified.share(),
@@ -100,6 +102,9 @@ std::string closing_text(const Summary& summary) {
   if (summary.recovery_seconds > 0) {
     text +=
         fmt::format("Every node served the epoch of the loss {:.1f} s after the return\n", summary.recovery_seconds);
+  }
+  if (summary.restart_seconds > 0) {
+    text += fmt::format("Every node served a verdict {:.1f} s after the restart's command\n", summary.restart_seconds);
   }
   return text + fmt::format("{} restarts; {} planned kills, {} of them of the leader\n", summary.restarts,
                             summary.kills, summary.leader_kills);

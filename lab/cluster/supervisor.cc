@@ -40,16 +40,22 @@ void note_kill(const NodePaths& paths, NodeIndex node, WallTime at, std::optiona
       << '\n';
 }
 
+// For which the plan's loss may stop the log.
+Milliseconds planned_stall(const Plan& plan) {
+  const LossPlan& loss = plan.loss;
+  if (loss.restart_at == 0) return Seconds{loss.back_after_seconds};
+  return time_of((loss.restart_at - loss.epoch().value + kMostEpochsToRestart) * plan.epoch_seconds);
+}
+
 void add_steps(NodeRecord& record, const Layout& layout, const NodePaths& paths) {
   if (record.epochs.empty()) return;
   const std::string log = read_file(paths.log);
-  for (Epoch epoch; EpochRecord & served : record.epochs) {
-    const WallTime close = layout.plan().first_close() + epoch.value * Seconds{layout.plan().epoch_seconds};
-    for (const auto& [step, ms] : steps_in(log, epoch).value_or(StepsMs{})) {
+  for (EpochRecord& served : record.epochs) {
+    const WallTime close{Milliseconds{served.closed_at_ms}};
+    for (const auto& [step, ms] : steps_in(log, {served.epoch}).value_or(StepsMs{})) {
       served.steps_ms[step] = ms - clock_error(layout, record.node, close).count();
     }
     served.steps_ms["served"] = time_of(served.wait_seconds).count();
-    epoch = epoch + 1;
   }
 }
 
@@ -60,7 +66,7 @@ Supervisor::Supervisor(const Layout& layout, const Network& network, NodeIndex n
     : layout_(layout),
       node_(node),
       paths_(std::move(paths)),
-      patience_(patience + Seconds{layout.plan().loss.back_after_seconds}),
+      patience_(patience + planned_stall(layout.plan())),
       recovered_(recovered),
       inspector_(layout, network, paths_),
       seen_{.record = record_so_far(network, node, paths_)},
@@ -138,7 +144,7 @@ std::optional<WallTime> Supervisor::moment_time(std::size_t moment) const {
   if (!seen_.status) return std::nullopt;
   const Epoch epoch = seen_.status->epoch;
   if (epoch.value < std::max(1U, plan.faults.from_epoch) || epoch.value > plan.epochs) return std::nullopt;
-  if (moments_past_.contains({epoch, moment})) return std::nullopt;
+  if (plan.loss.needs_restart_by(epoch) || moments_past_.contains({epoch, moment})) return std::nullopt;
   const WallTime time = seen_.status->closes_at + time_of((plan.faults.kill_at[moment] - 1) * plan.epoch_seconds);
   return time > last_down_ ? std::optional(time) : std::nullopt;
 }
@@ -187,13 +193,14 @@ void Supervisor::watch_status() {
 void Supervisor::watch_verdict(const std::stop_token& stop) {
   const Plan& plan = layout_.plan();
   NodeRecord& record = seen_.record;
-  const Epoch epoch{static_cast<std::uint32_t>(record.epochs.size())};
+  const std::size_t place = record.epochs.size();
+  const Epoch epoch = plan.epoch_at(place);
   // An epoch that follows a stall may be half as long again.
   if (now() > last_progress_ + time_of(1.5 * plan.epoch_seconds + plan.deadline_seconds) + patience_) {
-    throw Error("it did not serve epoch {} in time", std::min(epoch.value, plan.epochs));
+    throw Error("it did not serve epoch {} in time", std::min(epoch, plan.epoch_at(plan.epochs)).value);
   }
   if (!seen_.status) return;
-  if (epoch.value > plan.epochs) return fetch_again();
+  if (place > plan.epochs) return fetch_again();
   if (seen_.status->epoch <= epoch && now() < seen_.status->closes_at) return;
   const auto fetch_as_a_client = [&] {
     const std::string path = fmt::format("/v1/epochs/{}/refresh/1", epoch.value);
@@ -216,7 +223,7 @@ void Supervisor::watch_verdict(const std::stop_token& stop) {
   collect_surge();
   record.epochs.push_back(std::move(served));
   write_record(paths_.record, record);
-  if (!broken_in(plan, summarize_epoch(epoch, std::span(&record, 1))).empty()) keep_failed_epoch(paths_, epoch);
+  if (!broken_in(plan, summarize_epoch(plan, place, std::span(&record, 1))).empty()) keep_failed_epoch(paths_, epoch);
   if (epoch.value > 0 && plan.downloads > 0) {
     surge_ = std::async(std::launch::async, run_clients, std::cref(layout_), node_, epoch, std::move(*verdict), stop);
   }
@@ -225,11 +232,10 @@ void Supervisor::watch_verdict(const std::stop_token& stop) {
 // Whatever befell the node since, it must still serve what it served.
 void Supervisor::fetch_again() {
   if (surge_.valid() && surge_.wait_for(Seconds{0}) != std::future_status::ready) return;
-  for (Epoch epoch; const EpochRecord& served : seen_.record.epochs) {
-    const auto verdict = try_download(layout_.local_http(node_), verdict_path(epoch), kLongestDownload);
+  for (const EpochRecord& served : seen_.record.epochs) {
+    const auto verdict = try_download(layout_.local_http(node_), verdict_path({served.epoch}), kLongestDownload);
     if (!verdict) return;
-    if (verdict_name(*verdict) != served.verdict) throw Error("its verdict of epoch {} has changed", epoch.value);
-    epoch = epoch + 1;
+    if (verdict_name(*verdict) != served.verdict) throw Error("its verdict of epoch {} has changed", served.epoch);
   }
   seen_.done = served_all_ = true;
 }
@@ -261,7 +267,7 @@ void Supervisor::publish() {
 
 WallTime Supervisor::next_look() const {
   if (!seen_.status) return now() + kEagerLook;
-  const bool behind = seen_.status->epoch.value > seen_.record.epochs.size();
+  const bool behind = seen_.status->epoch > layout_.plan().epoch_at(seen_.record.epochs.size());
   WallTime next = now() + kIdleLook;
   if (!seen_.done) next = behind ? now() + kEagerLook : std::clamp(seen_.status->closes_at, now() + kEagerLook, next);
   for (std::size_t moment = 0; moment < layout_.plan().faults.kill_at.size(); ++moment) {

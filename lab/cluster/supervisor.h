@@ -57,7 +57,7 @@ class Supervisor {
   const Layout& layout_;
   const NodeIndex node_;
   const NodePaths paths_;
-  const Seconds patience_;
+  const Milliseconds patience_;
   bool recovered_;
   Inspector inspector_;
 

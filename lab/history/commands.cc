@@ -43,6 +43,8 @@ nlohmann::json cast_of(const Layout& layout, const Network& network, const std::
                               {"colludes", layout.scenario().cast[relay].colludes},
                               {"lies", layout.scenario().claims_falsely(relay)}});
   }
+  if (layout.plan().loss.restart_at != 0)
+    cast["maintainer"] = {{"node", layout.maintainer()}, {"url", layout.directory_url()}};
   for (const PublicKey& key : keys_of(first_state(network.genesis).committee)) cast["committee"].push_back(to_hex(key));
   return cast;
 }

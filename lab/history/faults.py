@@ -110,7 +110,8 @@ class Conditions:
                 nodes.difference_update(*others)
             elif fault.kind != "noise":
                 nodes -= set(fault.nodes)
-        stalling = self.colluders if self.history.plan["faults"]["stall"] else set()
+        is_restarted = any(first <= epoch for first in self.ledger.restarts)  # That ends the plan's stalling.
+        stalling = self.colluders if self.history.plan["faults"]["stall"] and not is_restarted else set()
         return nodes if self.has_quorum(epoch, nodes - stalling) else set()
 
     def present(self, epoch: int) -> set[int]:
@@ -135,6 +136,11 @@ class Conditions:
         faults = self.during(self.close(epoch) - self.length, self.close(epoch))
         gone = {node for fault in faults for node in fault.nodes}
         return all(fault.end == math.inf for fault in faults) and self.present(epoch) == self.history.nodes - gone
+
+    def survivors(self) -> set[int]:
+        """The nodes with a recorder that have not gone for good."""
+        gone = {node for fault in self.faults if fault.end == math.inf for node in fault.nodes}
+        return self.history.recorded_nodes - gone
 
     def healings(self) -> list[float]:
         """The times at which no fault was left, other than those that never end."""

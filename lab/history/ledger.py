@@ -36,6 +36,10 @@ def prints_sealed(printed: dict[str, Any], sealed: dict[str, Any], is_released: 
     return covers and printed["margin"] <= sealed["margin"] and all(printed[field] == sealed[field] for field in exact)
 
 
+def fetched_epoch(exchange: Exchange) -> int:
+    return int(re.findall(r"epoch (\d+), closed", exchange.errors)[-1])
+
+
 def root_of(level: list[bytes]) -> bytes:
     while len(level) > 1:
         level += [bytes(32)] * (len(level) % 2)
@@ -87,14 +91,16 @@ class Ledger:
         self.signers: dict[int, dict[int, Signer]] = {}  # Of each block's reports, by relay.
         self.network = bytes.fromhex(history.cast["network"])
         committee = [bytes.fromhex(key) for key in history.cast["committee"]]
-        self.terms = [verify.Checkpoint(self.network, history.plan["term_epochs"], 0, 0, committee)]
+        # By their first epochs, as is the next.
+        self.terms = {0: verify.Checkpoint(self.network, history.plan["term_epochs"], 0, 0, committee)}
+        self.restarts: dict[int, verify.RestartRecord] = {}
         self.statements: dict[int, verify.Statement] = {}
         self.blocks: dict[int, Block] = {}
         self.verdicts: dict[int, verify.Verdict] = {}
         self.fates: dict[str, str] = {}  # By report, in hex.
         # When each node first gave any sign that an epoch is final: by epoch, then node.
         self.sightings: dict[int, dict[int, float]] = defaultdict(dict)
-        for step in (self.follow_handovers, self.take_seals, self.take_receipts, self.take_blocks, self.take_verdicts):
+        for step in (self.follow_committees, self.take_seals, self.take_receipts, self.take_blocks, self.take_verdicts):
             step()
         self.compare_summaries()
         self.compare_fetches()
@@ -105,9 +111,14 @@ class Ledger:
         return [each for each in reversed(first.values()) if each.body in self.history.bodies]
 
     def checkpoint(self, epoch: int) -> verify.Checkpoint:
-        term = epoch // self.terms[0].term_epochs
-        require(term < len(self.terms), "the record has no valid handover to its committee")
-        return self.terms[term]
+        require(self.term_start(epoch) in self.terms, "the record has no valid handover or restart to its committee")
+        return self.terms[self.term_start(epoch)]
+
+    def term_start(self, epoch: int) -> int:
+        return epoch - epoch % self.terms[0].term_epochs
+
+    def is_skipped(self, epoch: int) -> bool:
+        return any(record.base < epoch < first for first, record in self.restarts.items())
 
     def statement(self, epoch: int) -> verify.Statement:
         require(epoch in self.statements, "the record has no valid seal of that epoch")
@@ -117,19 +128,31 @@ class Ledger:
         seen = self.sightings[epoch]
         seen[exchange.node] = min(seen.get(exchange.node, exchange.got), exchange.got)
 
-    def follow_handovers(self) -> None:
-        handovers = []
+    def follow_committees(self) -> None:
+        steps: list[tuple[verify.Statement, verify.Handover | verify.RestartProof]] = []
         for exchange in self.distinct("handovers"):
             with self.results.proving("No fork: handovers are well formed", exchange):
-                handovers += decode(verify.read_handovers, self.history.bodies[exchange.body])
-        for handover in sorted(handovers, key=lambda each: each.seal.statement.epoch):
-            epoch = handover.seal.statement.epoch
-            with self.results.proving("No fork: committees descend from genesis", f"epoch {epoch}"):
-                page = [handover]
-                successor = self.checkpoint(epoch).moved_to(epoch + 1, lambda _, page=page: page)  # type: ignore[misc]
-                if successor.term_start > self.terms[-1].term_start:
-                    self.terms.append(successor)
-                self.agree(handover.seal.statement)
+                page = decode(verify.read_handovers, self.history.bodies[exchange.body])
+                steps += [(handover.seal.statement, handover) for handover in page]
+        for exchange in self.distinct("restarts"):
+            with self.results.proving("No fork: restarts are well formed", exchange):
+                proof = decode(verify.RestartProof, self.history.bodies[exchange.body])
+                steps.append((proof.base.statement, proof))
+        for statement, step in sorted(steps, key=lambda each: each[0].epoch):
+            with self.results.proving("No fork: committees descend from genesis", f"epoch {statement.epoch}"):
+                self.take_successor(statement.epoch, step)
+                self.agree(statement)
+
+    def take_successor(self, epoch: int, step: verify.Handover | verify.RestartProof) -> None:
+        if isinstance(step, verify.Handover):
+            page = [step]
+            successor = self.checkpoint(epoch).moved_to(epoch + 1, lambda _: page)
+        else:
+            successor = self.checkpoint(epoch).restarted(step)[-1]
+            known = self.restarts.setdefault(successor.term_start, step.record)
+            require(known.hash == step.record.hash, "another record begins there")
+        first = self.terms.setdefault(successor.term_start, successor)
+        require(first.committee == successor.committee, "its term has another committee too")
 
     def agree(self, statement: verify.Statement) -> None:
         first = self.statements.setdefault(statement.epoch, statement)
@@ -145,9 +168,16 @@ class Ledger:
 
     def take_receipts(self) -> None:
         for exchange in self.history.answers("submit", "ask"):
-            self.sight(exchange.epoch, exchange)
+            if not self.is_skipped(exchange.epoch):
+                self.sight(exchange.epoch, exchange)
         for exchange in self.distinct("submit", "ask"):
             answer = self.history.json(exchange)
+            if answer["state"] == "skipped":
+                holds = (
+                    self.is_skipped(exchange.epoch) and self.fates.setdefault(exchange.report, "skipped") == "skipped"
+                )
+                self.results.expect("Saved: only a restart's gap has skipped reports", holds, str(exchange))
+                continue
             with self.results.proving("Saved, Refused: each answer's receipt proves it", exchange):
                 receipt = decode(verify.Receipt, bytes.fromhex(answer["receipt"]))
                 fate = verify.check_receipt(self.checkpoint(exchange.epoch), receipt, bytes.fromhex(exchange.report))
@@ -175,7 +205,9 @@ class Ledger:
     def check_block(self, epoch: int, block: Block) -> None:
         header, committee = block.header, self.checkpoint(epoch).committee
         require(header.hash == self.statement(epoch).block and header.epoch == epoch, "it is not the sealed header")
-        if before := self.statements.get(epoch - 1):
+        if restart := self.restarts.get(epoch):
+            require(header.previous_block == restart.hash, "it does not follow its restart's record")
+        elif before := self.statements.get(epoch - 1):
             require((header.previous_block, header.state) == (before.block, before.next_state), "the chain is broken")
         require(block.report_root() == header.report_root, "its reports are not those that the header names")
         require(block.other_parts == header.other_parts, "its other parts are not those that the header names")
@@ -242,6 +274,7 @@ class Ledger:
             with self.results.proving("No fork: each node tells the sealed hashes and beacon", exchange):
                 if not summary["final"]:
                     require(exchange.what == "epoch" and summary["beacon"] is None, "it tells of an unsealed epoch")
+                    require(summary["state"] != "skipped" or self.is_skipped(summary["epoch"]), "no restart skipped it")
                     sealed = self.statements.get(summary["epoch"])
                     require(not sealed or summary["block"] in (None, sealed.block.hex()), "it decided another block")
                     continue
@@ -270,6 +303,6 @@ class Ledger:
             )
         newest: dict[int, int] = {}
         for exchange in self.history.answers("fetch"):
-            epoch = int(re.findall(r"epoch (\d+), closed", exchange.errors)[-1])
+            epoch = fetched_epoch(exchange)
             self.results.expect("Clients: fetch never goes back", epoch >= newest.get(exchange.node, 0), str(exchange))
             newest[exchange.node] = epoch

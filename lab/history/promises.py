@@ -10,6 +10,7 @@ from enrolment import check_roster, settled_roster
 from faults import Conditions
 from history import Exchange, relay_of
 from record import HEALING_S, LOOK_S, margin_s
+from restart import check_restart
 from results import Accuracies
 from twin import Twin
 
@@ -24,9 +25,8 @@ class Promises(Conditions):
     def check(self, controls: Sequence[Accuracies], twin: Twin | None = None) -> None:
         self.results = self.ledger.results
         self.epochs = sorted(epoch for epoch in self.ledger.statements if epoch > 0)
-        self.closes = {
-            each.epoch: self.history.json(each)["closed_at_ms"] / 1000 for each in self.history.answers("epoch")
-        }
+        told = ((each.epoch, self.history.json(each)["closed_at_ms"]) for each in self.history.answers("epoch"))
+        self.closes = {epoch: close_ms / 1000 for epoch, close_ms in told if close_ms is not None}
         self.check_submissions()
         self.check_hosted_reports()
         self.check_memory()
@@ -36,6 +36,7 @@ class Promises(Conditions):
         self.check_no_progress_without_quorum()
         self.check_healing()
         self.check_sealing_resumes()
+        check_restart(self)
         check_roster(self)
         check_addresses(self)
         check_false_claims(self)
@@ -116,15 +117,16 @@ class Promises(Conditions):
             faults = self.during(exchange.sent, exchange.got)
             if any(each.kind in ("clock", "noise") and exchange.node in each.nodes for each in faults):
                 continue
-            if not summary["final"] and exchange.sent > summary["closed_at_ms"] / 1000 + deadline + self.slack:
+            is_awaited = not summary["final"] and summary["state"] != "skipped"
+            if is_awaited and exchange.sent > summary["closed_at_ms"] / 1000 + deadline + self.slack:
                 story = f"{exchange} says {summary['state']}"
                 self.results.expect(
                     "Timely: an overdue epoch is marked incomplete", summary["state"] == "incomplete", story
                 )
         for epoch, close in self.closes.items():
             due = max(close, self.first_seen(epoch - 1) if epoch else close) + deadline
-            if epoch // self.history.plan["term_epochs"] >= len(self.ledger.terms):
-                continue
+            if self.ledger.term_start(epoch) not in self.ledger.terms or epoch in self.ledger.restarts:
+                continue  # A restart's first epoch is due by its command, and not by its close.
             for node in self.working(epoch, close, due) & self.history.recorded_nodes:
                 if (seen := self.seen(epoch, node)) < math.inf:
                     self.results.figures["seconds from close to verdict, with a quorum"].append(seen - close)
@@ -230,9 +232,8 @@ class Promises(Conditions):
     def check_ending(self) -> None:
         """So that a record of a dead network, or of dead recorders, does not pass."""
         self.results.expect("Record: a report was saved", "saved" in self.ledger.fates.values(), "none was")
-        gone = {node for fault in self.faults if fault.end == math.inf for node in fault.nodes}
         ended = {exchange.node for exchange in self.history.of("end")}
-        for node in self.history.recorded_nodes - gone:
+        for node in self.survivors():
             self.results.expect("Record: each recorder ran to its end", node in ended, f"node {node}")
             fetched = any(each.node == node for each in self.history.answers("fetch"))
             self.results.expect("Clients: fetch works against each node", fetched, f"node {node}")

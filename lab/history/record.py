@@ -88,6 +88,7 @@ class Clients:
         self.address = json.loads((home / "cast.json").read_text())["nodes"][node]["http"]
         self.reports: dict[int, list[bytes]] = {}  # Those of all clients, by epoch.
         self.unread = 0  # The first epoch that has not been read whole.
+        self.skipped: set[int] = set()  # By a restart.
         self.stopped = threading.Event()
 
     def exchange(self, what: str, path: str, payload: bytes | None = None, **more: object) -> bytes | None:
@@ -131,7 +132,7 @@ class Clients:
             state = json.loads(answer)["state"] if answer else None
             if state == "saved":
                 print("saved", epoch, flush=True)
-            if state in ("saved", "refused") or submission.role == "once":
+            if state in ("saved", "refused", "skipped") or submission.role == "once":
                 return
             eager = submission.role == "early" and -LOOK_S < time.time() - closes_at < EAGER_FOR_S
             wait_s = EAGER_LOOK_S if eager else LOOK_S
@@ -154,9 +155,11 @@ class Clients:
                     threading.Thread(target=self.submit, args=arguments, daemon=True).start()
 
     def read_epoch(self, epoch: int) -> list[bytes | None]:
-        names = ("seal", "block", "verdict")
+        names = () if epoch in self.skipped else ("seal", "block", "verdict")
         files = [self.exchange(name, f"/v1/epochs/{epoch}/{name}", epoch=epoch) for name in names]
-        if (epoch + 1) % self.plan["term_epochs"] == 0:
+        if names and epoch - 1 in self.skipped:
+            files.append(self.exchange("restarts", f"/v1/restarts/{epoch}", epoch=epoch))
+        if names and (epoch + 1) % self.plan["term_epochs"] == 0:
             files.append(self.exchange("handovers", f"/v1/handovers?from={epoch}", epoch=epoch))
         return files + [self.ask(epoch, report) for report in self.reports.get(epoch, [])]
 
@@ -174,9 +177,11 @@ class Clients:
         epoch = 0
         for _ in self.looks():
             while summary := self.summary(epoch):
-                if epoch > 0 and epoch not in self.reports:
+                if summary["state"] == "skipped":
+                    self.skipped.add(epoch)
+                elif epoch > 0 and epoch not in self.reports and epoch - 1 not in self.skipped:
                     self.open_epoch(epoch, summary["closed_at_ms"] / 1000)
-                if not summary["final"]:
+                if not summary["final"] and epoch not in self.skipped:
                     break
                 epoch = self.unread = epoch + 1
 
@@ -184,9 +189,10 @@ class Clients:
         epoch = 0
         for _ in self.looks():
             if epoch < self.unread and all(self.read_epoch(epoch)):
+                if epoch not in self.skipped:
+                    self.status()
+                    self.fetch()
                 epoch += 1
-                self.status()
-                self.fetch()
 
     def watch_latest(self) -> None:
         """A returning node is asked at once, since that is when it might pass off an old verdict."""
@@ -202,7 +208,9 @@ class Clients:
     def record_until(self, end: float) -> None:
         for work in (self.follow_epochs, self.read_epochs, self.watch_latest, self.ask_again):
             threading.Thread(target=work, daemon=True).start()
-        while time.time() < end and self.unread <= self.plan["epochs"] and not self.stopped.is_set():
+        while (
+            time.time() < end and self.unread - len(self.skipped) <= self.plan["epochs"] and not self.stopped.is_set()
+        ):
             time.sleep(LOOK_S)
         # A node that restarted near the last close has that epoch before its peers have confirmed it.
         end = min(end, time.time() + HEALING_S)

@@ -88,6 +88,39 @@ TEST_F(Records, EveryNodeMustBeAccountedFor) {
   EXPECT_THAT(broken({.lost_nodes = {0, 1}}), ElementsAre("node 0: it crashed"));
 }
 
+// Epoch 2 stalls, and the command comes 80 s after the loss.
+class RecordsOfARestart : public Records {
+ protected:
+  RecordsOfARestart() {
+    for (NodeRecord& record : records) {
+      EpochRecord verdict = record.epochs[1];
+      verdict.since_loss_seconds = 279;
+      record.epochs.insert(record.epochs.end(), {{.wait_seconds = 700}, verdict});
+    }
+  }
+
+  std::vector<std::string> broken() const { return summarize(restarted, records).broken; }
+
+  const Layout restarted{{.relays = 10,
+                          .epochs = 3,
+                          .epoch_seconds = 100,
+                          .term_epochs = 24,
+                          .addresses = {"127.0.0.1", "127.0.0.2"},
+                          .loss = {.at = 1.5, .restart_at = 2.3}}};
+};
+
+TEST_F(RecordsOfARestart, OnlyItsFirstEpochMayBeEmptyAndLate) {
+  EXPECT_THAT(broken(), IsEmpty());
+  records[0].epochs[3].complete = false;
+  records[1].epochs[2].block = "c";
+  EXPECT_THAT(broken(), ElementsAre("epoch 24: the nodes disagree", "epoch 25: it is incomplete"));
+}
+
+TEST_F(RecordsOfARestart, EveryNodeNeedsAVerdictWithinTwoEpochs) {
+  records[1].epochs[3].since_loss_seconds = 281;
+  EXPECT_THAT(broken(), ElementsAre("a node had a verdict only 201 s after the restart's command"));
+}
+
 TEST(Histogram, KeepsTwoDigitsThroughAMerge) {
   Histogram low;
   Histogram high;
