@@ -6,7 +6,7 @@ from statistics import fmean, median
 from typing import NamedTuple
 
 from faults import Conditions
-from history import Unusable, number_of
+from history import History, Unusable, number_of
 from results import Accuracies, Accuracy
 from twin import Twin, Verified
 
@@ -34,15 +34,28 @@ def relays_with(run: Conditions, epoch: int, column: str, value: str) -> set[int
     return {number_of(row["id"]) for row in run.ledger.verdicts[epoch].rows if row[column] == value}
 
 
+@cache
+def first_epochs_of_rules(history: History) -> dict[int, int]:
+    """By version, as the nodes told them."""
+    firsts: dict[int, int] = {}
+    for status in map(history.json, history.answers("status")):
+        firsts[status["rules"]] = min(status["epoch"], firsts.get(status["rules"], status["epoch"]))
+    return firsts
+
+
+def rules_of(history: History, epoch: int) -> int:
+    firsts = first_epochs_of_rules(history)
+    return max((rules for rules, first in firsts.items() if first <= epoch), default=min(firsts, default=0))
+
+
 def accuracy_of(run: Conditions, epoch: int) -> Accuracy:
     """Of the honest founders of the nodes present, and of all false claims."""
     verified, cast = relays_with(run, epoch, "status", "verified"), run.history.cast["relays"]
     honest = {relay for relay in run.history.hosted_by(run.present(epoch)) if not cast[relay]["colludes"]}
     liars = {relay for relay, truth in enumerate(cast) if truth["lies"]}
     honest -= liars  # Some are mistaken about their places.
-    return Accuracy(
-        honest, verified & honest, relays_with(run, epoch, "reason", "contested") & honest, liars, verified & liars
-    )
+    contested = relays_with(run, epoch, "reason", "contested") & honest
+    return Accuracy(honest, verified & honest, contested, liars, verified & liars, rules_of(run.history, epoch))
 
 
 def within(check: str, epoch: int, shares: tuple[float, float], least: float, most: float) -> Finding:
@@ -83,11 +96,22 @@ def is_worse_than_ever(accuracy: Accuracy, controls: Sequence[Accuracies]) -> bo
 
 def compare_with_start(calm: Accuracies, later: Accuracies) -> Iterator[Finding]:
     """Controls miss a run that starts above them, and a decline that they share. Honest relays turn `contested` with no
-    fault, so that one loss is left to the controls."""
+    fault, so that one loss is left to the controls. Other rules verify other relays, and need a start of their own."""
     once_verified = set().union(*(each.verified for each in calm.values()))
     for epoch, accuracy in (calm | later).items():
-        kept = accuracy._replace(verified=accuracy.verified | (once_verified & accuracy.contested))
-        yield near("as before the faults", epoch, kept.shares(), mean_shares(list(calm.values())))
+        if accuracy.rules == calm[min(calm)].rules:
+            kept = accuracy._replace(verified=accuracy.verified | (once_verified & accuracy.contested))
+            yield near("as before the faults", epoch, kept.shares(), mean_shares(list(calm.values())))
+
+
+def compare_with_launch(whole: Accuracies, launch: Accuracies) -> Iterator[Finding]:
+    """The epochs after a switch, against a network that began on their rules. A twin would share the switch's harm."""
+    switched = {epoch: each for epoch, each in whole.items() if each.rules != whole[min(whole)].rules}
+    worlds = [(each.rules, each.honest, each.liars) for each in (*launch.values(), *switched.values())]
+    is_alike = bool(launch and switched) and all(each == worlds[0] for each in worlds)
+    yield Finding("a launch has the world and rules of the switch", 0, is_alike, f"{list(launch)}, {list(switched)}")
+    for finding in compare_with_start(launch, switched) if is_alike else ():
+        yield finding._replace(check="as after a launch on the new rules")
 
 
 def compare_on_average(later: Accuracies, controls: Sequence[Accuracies], least_epochs: int) -> Finding:

@@ -18,6 +18,7 @@ class Accuracy(NamedTuple):
     contested: set[int]  # Likewise.
     liars: set[int]
     accepted: set[int]  # Of the liars.
+    rules: int = 0  # The version that judged it.
 
     def share_accepted(self) -> float:
         return len(self.accepted) / max(len(self.liars), 1)

@@ -3,7 +3,15 @@
 import unittest
 from collections.abc import Iterable
 
-from accuracy import Finding, by_nearest_twin, compare, compare_fault_with_twin, compare_with_twin, unsteady_in
+from accuracy import (
+    Finding,
+    by_nearest_twin,
+    compare,
+    compare_fault_with_twin,
+    compare_with_launch,
+    compare_with_twin,
+    unsteady_in,
+)
 from results import Accuracies, Accuracy
 
 HONEST, LIARS = set(range(80)), set(range(80, 110))
@@ -144,6 +152,19 @@ class TwinTest(unittest.TestCase):
             changed = dict.fromkeys(EPOCHS, self.epoch(lost, liars=liars))
             changed[9] = self.epoch([*lost, *self.GROUP], liars=liars)
             self.assertIn("as without the faults, on average", self.broken(changed))
+
+    def test_new_rules_are_held_against_a_launch_on_them(self) -> None:
+        def on_new_rules(lost: int) -> Accuracy:
+            return self.epoch(lost=range(lost))._replace(rules=5)
+
+        def broken(switched: Accuracy, launch: Accuracy) -> set[str]:
+            findings = compare_with_launch({1: self.epoch(), 5: switched}, {1: launch})
+            return self.broken({}, shared={5: switched}) | {each.check for each in findings if not each.holds}
+
+        self.assertFalse(broken(on_new_rules(29), launch=on_new_rules(20)))
+        self.assertEqual(broken(on_new_rules(30), launch=on_new_rules(20)), {"as after a launch on the new rules"})
+        for switched, launch in ((self.epoch(), on_new_rules(0)), (on_new_rules(0), self.epoch())):
+            self.assertEqual(broken(switched, launch), {"a launch has the world and rules of the switch"})
 
     def test_a_decline_that_the_twin_shares_passes_only_with_more_colluders_than_promised(self) -> None:
         decline = {5: self.epoch(lost=range(40, 60))}
