@@ -19,8 +19,9 @@ def cut_directories_short(cluster: Cluster, operators: Operators) -> None:
     cluster.await_epoch(epoch.number + 1, 2 * cluster.length + cluster.plan["deadline_seconds"])
     have_kept = ["keeps the last good directory" in str(status.get("troubles")) for status in cluster.statuses()]
     operators.write_directories()
-    if not all(have_kept):
-        raise Stuck("the nodes did not keep the whole directory")
+    stated = cluster.get(0, f"/v1/epochs/{epoch.number}/verdict.json").get("directory_size")
+    if not all(have_kept) or stated != len(operators.directory):
+        raise Stuck(f"the nodes did not keep the whole directory: {have_kept}, and the verdict states {stated}")
 
 
 def change_keys_and_addresses(cluster: Cluster, operators: Operators, most_on_a_node: int) -> None:
@@ -52,6 +53,8 @@ def recover_across_handover(cluster: Cluster) -> None:
 
 def membership(cluster: Cluster, _: Namespace) -> Steps:
     operators = Operators(cluster)
+    operators.write_directories()  # The lab's own states no size.
+    time.sleep(cluster.length / 4)
     cut_directories_short(cluster, operators)
     yield
     joined = operators.join(8)

@@ -70,7 +70,10 @@ class Operators:
         self.edit(node, table, address=self.cluster.spare_addresses[node])
 
     def write_directories(self, rows: int | None = None) -> None:
-        lines = ["id,key,address", *("{id},{key},{address}".format(**row) for row in self.directory.values())]
+        """Only the last row has the network's size, so verdicts state it only while nodes hold the whole file."""
+        lines = ["id,key,address,network_size"]
+        lines += ("{id},{key},{address},".format(**row) for row in self.directory.values())
+        lines[-1] += str(len(self.directory))
         for node in self.cluster.nodes:
             draft = self.cluster.home(node) / "directory.new"
             draft.write_text("\n".join(lines[: rows and rows + 1]) + ("\n\n" if rows is None else "\n"))
