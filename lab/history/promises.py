@@ -62,6 +62,7 @@ class Promises(Conditions):
     def check_fate(self, first: Exchange, accepted: list[Exchange], fate: str) -> None:
         epoch, close, margin = first.epoch, self.close(first.epoch), margin_s(self.length)
         story = f"{first} ({first.role}), sent {first.sent - close:+.2f} s from the close, was {fate}"
+        story += f"; the node took {first.got - first.sent:.2f} s to answer"
         if first.sent > self.first_seen(epoch) + self.slack:
             self.results.expect("Refused: a report sent after the seal", fate == "refused", story)
             return
