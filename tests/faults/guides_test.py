@@ -158,7 +158,9 @@ class Guides(NetworkTest):
         unscheduled, scheduled, *_ = blocks("studies.md")
         for text in (unscheduled, scheduled):
             self.shell(text)
-            self.assertIn("verified", [row["status"] for row in rows_of("verdict.csv")])
+            rows = rows_of("verdict.csv")
+            self.assertEqual([row["id"] for row in rows if float(row["score"]) > 0], ["a", "b", "c"])  # Proved.
+            self.assertIn("verified", [row["status"] for row in rows])
 
 
 if __name__ == "__main__":
