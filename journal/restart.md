@@ -156,6 +156,7 @@ A record's first epoch still needs both sets.
 
 The excused are known two epochs after a restart, so until then every relay pledges as the epoch opens. A survivor is then needed from its endorsement until the first verdict, where it was for 25 epochs.
 The price is one case. Two fifths are away, the log goes on, and then they return just as two other fifths die. A tenth is then barred, so half can endorse, where 60% could.
+That guess was wrong: the sweep met smaller cases in one seed of 75. So [the excused now endorse](bugs/the-excused-cannot-end-a-stall.md) once enough of those who were not away have, which leaves only that large case.
 
 Seeds 61 to 160 of `simulate --restarts` pass with all this, with 111 restarts. If the excused endorse, seed 41 fails.
 

@@ -8,7 +8,8 @@
      endorse   It endorses a record only if that continues its head, and the first epoch is above its floor and at least
                three past the head. That epoch becomes its floor. A record is valid with 60% of this state's voices, and
                60% of the last one's. A key that is in both electorates has one signature, which takes both tickets.
-     excuse    A state may excuse some keys. They endorse nothing there, so the next gate takes their pledges as given.
+     excuse    A state may excuse some of the keys that are away. The next gate may take their pledges as given, and then counts
+               no other that is away. They endorse there only once those that are not away would be 60% with those others.
 
    Safety. Take a valid record, and an epoch that is past base + 1 and before its first. The endorsers and that epoch's
    pledgers would share an honest store. Had it pledged first, its head was past the base. Had it endorsed first, its floor
@@ -38,6 +39,9 @@
 #endif
 #ifndef EXCUSALS
 #define EXCUSALS 0  /* Blocks that begin to excuse C, or cease to. */
+#endif
+#ifndef AWAY
+#define AWAY 0  /* The groups that are then away, and not excused. */
 #endif
 #ifndef CHANGES
 #define CHANGES 0  /* Blocks that change the electorate. */
@@ -74,6 +78,9 @@
 /* These runs have a client, and end with calm(). */
 #if defined(FORTY_PERCENT_DIE)
 #define LIVING (B | C)
+#define SILENT false
+#elif defined(THE_EXCUSED_RETURN)  /* As 21% die. */
+#define LIVING (A | C)
 #define SILENT false
 #elif defined(COLLUDERS_FALL_SILENT) || defined(COMMITTEE_IS_WHOLE)
 #define LIVING (A | B)
@@ -163,11 +170,13 @@ hidden int line;
 #define MAY_PLEDGE(s, x) (MAY_ADOPT(s, x) && PLEDGES_WITH(s, x) != 0 && x + 1 >= floor[s])
 #endif
 
-/* The keys with which a store endorses. */
-#ifdef EXCUSED_ENDORSE
-#define IS_EXCUSED(s, x) false
+/* The keys with which a store endorses, once it has seen the signatures of `others`. */
+#if defined(EXCUSED_ENDORSE)
+#define MUST_WAIT(s, x, others) false
+#elif defined(EXCUSED_NEVER_ENDORSE)
+#define MUST_WAIT(s, x, others) (KEY(s) == C && entry[x].excuses)
 #else
-#define IS_EXCUSED(s, x) (KEY(s) == C && entry[x].excuses)
+#define MUST_WAIT(s, x, others) (KEY(s) == C && entry[x].excuses && !CARRIES((others) & (A | B) | AWAY, entry[x].electorate))
 #endif
 #if defined(ANY_STORE_ENDORSES)
 #define HAS_BOTH_TICKETS(s, x) true
@@ -185,7 +194,7 @@ hidden int line;
 #endif
 #define KEYS_OF_A(s, x) \
   (entry[x].key_is_new -> A * HAS_NEW_KEY(s, x) | FORMER_A * WAS_VOICE(s, x) : (A | FORMER_A) * HAS_BOTH_TICKETS(s, x))
-#define SIGNS_WITH(s, x) (KEY(s) == A -> KEYS_OF_A(s, x) : KEY(s) * !IS_EXCUSED(s, x))
+#define SIGNS_WITH(s, x, others) (KEY(s) == A -> KEYS_OF_A(s, x) : KEY(s) * !MUST_WAIT(s, x, others))
 
 /* Whether a record that lists the attempts of record `l` continues an entry. */
 #if defined(ATTEMPTS_COMPARED_BY_EPOCH)
@@ -204,9 +213,11 @@ hidden int line;
 #define IS_ABOVE_FLOOR(s, e) (e > floor[s])
 #endif
 #ifdef BASE_MAY_BE_OLD
-#define MAY_ENDORSE(s, x, e) (entry[x].kind != NONE && SIGNS_WITH(s, x) != 0 && IS_ABOVE_FLOOR(s, e) && e >= x + GAP)
+#define MAY_ENDORSE(s, x, e, others) \
+  (entry[x].kind != NONE && SIGNS_WITH(s, x, others) != 0 && IS_ABOVE_FLOOR(s, e) && e >= x + GAP)
 #else
-#define MAY_ENDORSE(s, x, e) (MAY_ADOPT(s, x) && SIGNS_WITH(s, x) != 0 && IS_ABOVE_FLOOR(s, e) && e >= x + GAP)
+#define MAY_ENDORSE(s, x, e, others) \
+  (MAY_ADOPT(s, x) && SIGNS_WITH(s, x, others) != 0 && IS_ABOVE_FLOOR(s, e) && e >= x + GAP)
 #endif
 
 /* Who asks for an endorsement. Usually anyone may, at any time, which covers all three maintainers being hostile. */
@@ -238,12 +249,19 @@ hidden int line;
 #else
 #define RECORD_HAS_PLEDGES(x) IS_QUORUM(entry[x].pledgers, x)
 #endif
-#if defined(GATE_ASKS_THE_NEW_ELECTORATE)
-#define BLOCK_HAS_PLEDGES(x) CARRIES(entry[x].pledgers | C * entry[x].excused, entry[x].electorate)
-#elif defined(EXCUSED_AT_ONCE)
-#define BLOCK_HAS_PLEDGES(x) CARRIES(entry[x].pledgers | C * entry[x].excuses, entry[x].former_electorate)
+#ifdef AWAY_ADD_TO_THE_EXCUSED
+#define WITH_EXCUSES(keys) ((keys) | C)
 #else
-#define BLOCK_HAS_PLEDGES(x) CARRIES(entry[x].pledgers | C * entry[x].excused, entry[x].former_electorate)
+#define WITH_EXCUSES(keys) ((keys) & (15 - AWAY) | C)
+#endif
+#define GATE_CARRIES(x, excuses, electorate) \
+  (CARRIES(entry[x].pledgers, electorate) || excuses && CARRIES(WITH_EXCUSES(entry[x].pledgers), electorate))
+#if defined(GATE_ASKS_THE_NEW_ELECTORATE)
+#define BLOCK_HAS_PLEDGES(x) GATE_CARRIES(x, entry[x].excused, entry[x].electorate)
+#elif defined(EXCUSED_AT_ONCE)
+#define BLOCK_HAS_PLEDGES(x) GATE_CARRIES(x, entry[x].excuses, entry[x].former_electorate)
+#else
+#define BLOCK_HAS_PLEDGES(x) GATE_CARRIES(x, entry[x].excused, entry[x].former_electorate)
 #endif
 #define HAS_PLEDGES(x) (entry[x].kind == RECORD -> RECORD_HAS_PLEDGES(x) : BLOCK_HAS_PLEDGES(x))
 
@@ -364,7 +382,7 @@ inline endorse(s, r) {
 #endif
   if
   :: !IS_QUORUM(record[r].endorsers, record[r].base) &&
-     IS_QUORUM(record[r].endorsers | SIGNS_WITH(s, record[r].base), record[r].base) ->
+     IS_QUORUM(record[r].endorsers | SIGNS_WITH(s, record[r].base, record[r].endorsers), record[r].base) ->
      append(record[r].first - 1, RECORD, record[r].base);
      entry[record[r].first - 1].attempt = r + 1;
      listed = record[r].lists;
@@ -377,7 +395,7 @@ inline endorse(s, r) {
      od
   :: else
   fi;
-  record[r].endorsers = record[r].endorsers | SIGNS_WITH(s, record[r].base)
+  record[r].endorsers = record[r].endorsers | SIGNS_WITH(s, record[r].base, record[r].endorsers)
 }
 
 inline propose(x, e) {
@@ -423,7 +441,7 @@ inline calm() {
   propose(base, first);
   for (store : 0 .. STORES - 1) {
     if
-    :: IS_LIVING(store) && MAY_ENDORSE(store, base, first) -> endorse(store, records - 1)
+    :: IS_LIVING(store) && MAY_ENDORSE(store, base, first, record[records - 1].endorsers) -> endorse(store, records - 1)
     :: else
     fi
   }
@@ -467,9 +485,9 @@ inline act(s) {
   if
   :: d_step { MAY_PLEDGE(s, X) && WANTS_PLEDGES(X) && blocks < BLOCKS -> pledge(s, X) }
   :: atomic {
-       records < RECORDS && IS_ASKED && MAY_ENDORSE(s, X, LAST) -> propose(X, LAST);
+       records < RECORDS && IS_ASKED && MAY_ENDORSE(s, X, LAST, 0) -> propose(X, LAST);
        do
-       :: MAY_ENDORSE(s, X, record[records - 1].first - 1) -> record[records - 1].first--
+       :: MAY_ENDORSE(s, X, record[records - 1].first - 1, 0) -> record[records - 1].first--
        :: break
        od;
        if  /* The proposer may list any attempts. */
@@ -479,10 +497,10 @@ inline act(s) {
        fi;
        d_step { endorse(s, records - 1) }
      }
-  :: d_step { WANTS_ENDORSEMENTS(0) && MAY_ENDORSE(s, X, record[0].first) -> endorse(s, 0) }
-  :: d_step { WANTS_ENDORSEMENTS(1) && MAY_ENDORSE(s, X, record[1].first) -> endorse(s, 1) }
+  :: d_step { WANTS_ENDORSEMENTS(0) && MAY_ENDORSE(s, X, record[0].first, record[0].endorsers) -> endorse(s, 0) }
+  :: d_step { WANTS_ENDORSEMENTS(1) && MAY_ENDORSE(s, X, record[1].first, record[1].endorsers) -> endorse(s, 1) }
 #if RECORDS > 2
-  :: d_step { WANTS_ENDORSEMENTS(2) && MAY_ENDORSE(s, X, record[2].first) -> endorse(s, 2) }
+  :: d_step { WANTS_ENDORSEMENTS(2) && MAY_ENDORSE(s, X, record[2].first, record[2].endorsers) -> endorse(s, 2) }
 #endif
   fi
 }

@@ -178,7 +178,7 @@ BUGS_FOR_RESTARTS = [
     Bug("endorse-before-sync", PROMISES, "outbox_.commit(Urgency::kBeforeSends);", ""),
     Bug("any-store-speaks", PROMISES, "if (held.contains(secret->public_key())) voices", "voices"),
     Bug("new-ticket-pledges", PROMISES, "voices_in(epoch - 1)", "voices_in(epoch)"),
-    Bug("excused-endorse", PROMISES, " - excused_regulars(context_.electorate.current, context_.state.roster)", ""),
+    Bug("excused-endorse", "roster/absence.cc", "willing : willing - excused", "willing : willing"),
     Bug("no-bare-pledges", PROMISES, "publisher_.publish(kPledges, std::move(pledges));", ""),
     Bug("floor-forgotten-at-start", NODE, "archive.get(kLastEndorsed)", "std::optional<Bytes>()"),
     Bug("no-tickets-to-go-back-to", HELD, "back_from(state.epoch, 2)", "back_from(state.epoch, 1)"),

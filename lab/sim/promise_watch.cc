@@ -69,11 +69,12 @@ void PromiseWatch::on_endorsements(const Machine& honest, const Endorsements& se
   const auto endorsed = records_.find(sent.record);
   demand(endorsed != records_.end() && last && last->first_epoch() >= endorsed->second.record.first_epoch(),
          "Sync: node {} sent an endorsement before its floor was on its disk", honest.host);
+  std::size_t added = 0;
   for (const auto& [place, signature] : sent.signatures) {
-    if (!endorsed->second.signatures.emplace(place, signature).second) continue;
-    ++timeline_.counts["check: endorsements watched"];
-    check_for_forks();
+    added += endorsed->second.signatures.emplace(place, signature).second ? 1 : 0;
   }
+  timeline_.counts["check: endorsements watched"] += added;
+  if (added != 0) check_for_forks();
 }
 
 // Stated apart from Electorate, so that a mistake there cannot hide here.
@@ -96,8 +97,11 @@ bool PromiseWatch::could_pass_gate(Epoch epoch) const {
   if (records_.contains(context.state.previous_block)) return could_be_quorum(epoch, places);
   const Context& last = *reference_[epoch - 1].context;
   const std::vector<PublicKey>& keys = context.electorate.keys;
-  for (const std::uint32_t place : excused_regulars(last.electorate.current, last.state.roster).members()) {
-    places.add(std::ranges::find(keys, last.electorate.keys[place]) - keys.begin());
+  if (carries(epoch, places, context.electorate.former)) return true;
+  const Absence absence = Absence::among(last.electorate.current, last.state.roster);
+  for (const std::uint32_t then : absence.away.members()) {
+    const std::uint32_t place = std::ranges::find(keys, last.electorate.keys[then]) - keys.begin();
+    absence.excused.has(then) ? places.add(place) : places.remove(place);
   }
   return carries(epoch, places, context.electorate.former);
 }
@@ -108,11 +112,17 @@ void PromiseWatch::check_each_key() const {
   for (const auto& [hash, endorsed] : records_) {
     const Epoch stalled = endorsed.record.stalled_epoch();
     const Electorate& electorate = reference_[stalled].context->electorate;
-    const Bitmap excused = excused_regulars(electorate.current, reference_[stalled].context->state.roster);
+    const auto [regulars, away, excused] =
+        Absence::among(electorate.current, reference_[stalled].context->state.roster);
+    Bitmap against_excuses = away - excused;
+    for (const auto& [place, signature] : endorsed.signatures) {
+      if (!away.has(place)) against_excuses.add(place);
+    }
     for (const auto& [place, signature] : endorsed.signatures) {
       const PublicKey& key = electorate.keys[place];
       if (population_.colludes(key)) continue;
-      demand(!excused.has(place), "Promise: a key that epoch {} excuses has endorsed a record", stalled.value);
+      demand(!excused.has(place) || carries(stalled, against_excuses, regulars),
+             "Promise: a key that epoch {} excuses has endorsed a record that too few others have", stalled.value);
       demand(endorsed_for.emplace(stalled, endorsed.record.first_epoch(), place).second,
              "Promise: an honest key has endorsed two records that go from epoch {} to {}", stalled.value,
              endorsed.record.first_epoch().value);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "roster/electorate.h"
+
 namespace driftway {
 namespace {
 
@@ -19,7 +21,7 @@ std::optional<Epoch> last_attended_close(const Bitmap& regulars, const Roster& r
   return *median;
 }
 
-Bitmap excused_regulars(const Bitmap& regulars, const Roster& roster) {
+Absence Absence::among(const Bitmap& regulars, const Roster& roster) {
   const std::optional<Epoch> attended = last_attended_close(regulars, roster);
   const auto last_report = [&](std::uint32_t relay) { return roster[relay].last_report; };
   std::vector<std::uint32_t> away = regulars.members();
@@ -27,10 +29,25 @@ Bitmap excused_regulars(const Bitmap& regulars, const Roster& roster) {
   std::erase_if(away, [&](std::uint32_t relay) { return last_report(relay) >= attended; });
   std::ranges::stable_sort(away, {}, last_report);
   const std::size_t beyond = away.size() - std::min(away.size(), places * kAwayWithoutExcusePercent / 100);
-  away.resize(std::min(beyond, places * kMostExcusedPercent / 100));
-  Bitmap excused;
-  for (const std::uint32_t relay : away) excused.add(relay);
-  return excused;
+  const std::size_t excused = std::min(beyond, places * kMostExcusedPercent / 100);
+  away.resize(away.size() - beyond + excused);
+  Absence absence{regulars};
+  for (std::size_t rank = 0; rank < away.size(); ++rank) {
+    absence.away.add(away[rank]);
+    if (rank < excused) absence.excused.add(away[rank]);
+  }
+  return absence;
+}
+
+Bitmap Absence::counted_at_the_gate(const Bitmap& pledgers) const {
+  Bitmap with_excuses = pledgers - away;
+  with_excuses |= excused;
+  return (with_excuses & regulars).count() > (pledgers & regulars).count() ? with_excuses : pledgers;
+}
+
+Bitmap Absence::signers_among(const Bitmap& willing) const {
+  const std::size_t counted = ((willing & regulars) - away).count() + (away - excused).count();
+  return 100 * counted >= kQuorumPercent * regulars.count() ? willing : willing - excused;
 }
 
 }  // namespace driftway

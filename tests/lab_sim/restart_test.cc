@@ -1,6 +1,7 @@
 // A stalled log goes on under a new committee. trial_test.cc has the same under drawn faults.
 #include "log/replay.h"
 #include "log/restarting.h"
+#include "roster/absence.h"
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
@@ -148,17 +149,84 @@ TEST_F(TwoFifthsGone, TheLogBearsTheLossOfAnotherTenthFromTheFirstVerdictOn) {
   EXPECT_THAT(survivors.back()->view().waits_because, HasSubstr("55% of the regulars have pledged"));
 }
 
-TEST_F(TwoFifthsGone, TheExcusedEndorseNothingUntilTheyHaveReportedAgain) {
-  for (Machine* node : dead) node->start();
-  const auto refusals = [&] {
-    scene.simulation.run_for(Seconds{60});
-    const RestartRecord next = scene.restarter.propose().value();
-    return std::ranges::count_if(
-        dead, [&](Machine* node) { return node->endorse(next).value().kind != Admission::Kind::kPending; });
-  };
-  EXPECT_EQ(refusals(), 2);
+TEST_F(TwoFifthsGone, ASurvivorThatMissedOneCloseStillCountsBesideTheExcused) {
+  const std::vector<Machine*> survivors = scene.restarter.nodes_on(0);
+  survivors[2]->kill();
   scene.run_epochs(1);
-  EXPECT_EQ(refusals(), 0);
+  survivors[2]->start();
+  for (Machine* node : std::span(survivors).first(2)) scene.faults.kill(*node, kUntilHealed);
+  scene.run_epochs(3);
+  EXPECT_EQ(scene.last_sealed().block->header.reports, 10);
+}
+
+// Then `lost` of the twelve survivors die, and `returning` of the eight come back, the two excused first.
+struct SomeOfTwoFifthsReturn : TwoFifthsGone {
+  void exchange(std::size_t lost, std::size_t returning) {
+    const std::vector<Machine*> survivors = scene.restarter.nodes_on(0);
+    for (Machine* node : std::span(survivors).first(lost)) scene.faults.kill(*node, kUntilHealed);
+    const Context& context = *scene.simulation.reference.open().context;
+    const Bitmap excused = Absence::among(context.electorate.current, context.state.roster).excused;
+    ASSERT_EQ(excused.count(), 2);
+    std::ranges::stable_partition(dead, [&](const Machine* node) {
+      return excused.has(context.relay_with(node->installation.settings.relays.front().key.public_key())->value);
+    });
+    for (Machine* node : std::span(dead).first(returning)) node->start();
+    scene.simulation.run_for(Seconds{60});
+  }
+};
+
+TEST_F(SomeOfTwoFifthsReturn, AndTheExcusedAmongThemCompleteARestart) {
+  exchange(6, 6);
+  scene.restarter.restart();
+}
+
+TEST_F(SomeOfTwoFifthsReturn, AndTheExcusedSignNothingWhileTheOthersCouldPassAGate) {
+  exchange(7, 7);
+  scene.restarter.publish(scene.restarter.propose().value(), scene.restarter.nodes_on(0));
+  scene.simulation.run_for(Seconds{100});
+  for (const Machine* node : scene.restarter.nodes_on(0)) EXPECT_EQ(node->view().restart.endorsed_percent, 50);
+}
+
+Bitmap places(std::uint32_t first, std::uint32_t end) {
+  Bitmap some;
+  for (std::uint32_t place = first; place < end; ++place) some.add(place);
+  return some;
+}
+
+// Or the six others and both of the excused could endorse a record, with the survivors that seem lost.
+TEST(Absence, OfTheOthersAddsNoPledgeToThoseOfTheExcused) {
+  const Absence absence{places(0, 20), places(0, 8), places(0, 2)};
+  EXPECT_EQ(absence.counted_at_the_gate(places(8, 18)).count(), 12);
+  EXPECT_EQ(absence.counted_at_the_gate(places(7, 17)).count(), 11);
+  EXPECT_EQ(absence.counted_at_the_gate(places(0, 12)).count(), 12);
+}
+
+// No split of twenty relays lets a gate and a record share fewer than four who really did both.
+TEST(Absence, LeavesAGateAndARecordAFifthInCommon) {
+  for (std::uint32_t away = 7; away <= 8; ++away) {
+    const std::uint32_t excused = away - 6;
+    const Absence absence{places(0, 20), places(0, away), places(0, excused)};
+    const std::array<std::uint32_t, 3> firsts{0, excused, away};
+    const std::array<std::uint32_t, 3> sizes{excused, away - excused, 20 - away};
+    std::vector<Bitmap> gates;
+    std::vector<Bitmap> records;
+    for (std::uint32_t choice = 0; choice < (sizes[0] + 1) * (sizes[1] + 1) * (sizes[2] + 1); ++choice) {
+      Bitmap lowest;
+      Bitmap highest;
+      for (std::uint32_t kind = 0, left = choice; kind < 3; left /= sizes.at(kind++) + 1) {
+        const std::uint32_t count = left % (sizes.at(kind) + 1);
+        lowest |= places(firsts.at(kind), firsts.at(kind) + count);
+        highest |= places(firsts.at(kind) + sizes.at(kind) - count, firsts.at(kind) + sizes.at(kind));
+      }
+      if (absence.counted_at_the_gate(lowest).count() >= 12) gates.push_back(lowest);
+      if (absence.signers_among(highest).count() >= 12) records.push_back(absence.signers_among(highest));
+    }
+    std::size_t least = 20;
+    for (const Bitmap& gate : gates) {
+      for (const Bitmap& record : records) least = std::min(least, (gate & record).count());
+    }
+    EXPECT_EQ(least, 4) << away;
+  }
 }
 
 // The old keys are half of the former regulars.

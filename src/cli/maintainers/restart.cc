@@ -63,7 +63,7 @@ std::size_t living_seats(const Attempt& attempt, const Stall& stall, const Bitma
 OwnChoice own_choice_for(const Stall& stall, const Network& network) {
   const std::uint32_t term_epochs = network.genesis.term_epochs;
   const Survivors found = ask_for_stances(network.id, stall.state, stall.electorate);
-  const std::uint32_t able = stall.electorate.percent_of(found.able);
+  const std::uint32_t able = stall.electorate.percent_of(found.absence.signers_among(found.able));
   const std::optional<Epoch> floor = found.floor_to_clear(stall.electorate, term_epochs);
   if (!floor) {
     const std::uint32_t ahead = stall.electorate.percent_of(found.ahead);

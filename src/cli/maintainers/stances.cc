@@ -54,7 +54,7 @@ std::optional<Epoch> Survivors::floor_to_clear(const Electorate& electorate, std
   Bitmap cleared;
   for (const auto& [floor, relays] : by_floor) {
     cleared |= relays;
-    if (!electorate.is_quorum(cleared)) continue;
+    if (!electorate.is_quorum(absence.signers_among(cleared))) continue;
     return std::prev(by_floor.upper_bound(std::max(floor, stalled) + kMostTermsSpared * term_epochs))->first;
   }
   return std::nullopt;
@@ -81,7 +81,7 @@ Survivors ask_for_stances(const NetworkId& network, const State& stalled, const 
   in_parallel(nodes.size(), kMostNodesAskedAtOnce,
               [&](std::size_t node) { stances[node] = stance_at(nodes[node].first, network); });
 
-  Survivors found{.stalled = stalled.epoch};
+  Survivors found{.stalled = stalled.epoch, .absence = Absence::among(electorate.current, stalled.roster)};
   Bitmap listed;
   for (std::size_t node = 0; node < nodes.size(); ++node) {
     const std::optional<Stance>& stance = stances[node];

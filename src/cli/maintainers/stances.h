@@ -4,11 +4,13 @@
 #pragma once
 
 #include "log/context.h"
+#include "roster/absence.h"
 
 namespace driftway {
 
 struct Survivors {
   Epoch stalled;
+  Absence absence;
   Bitmap able;  // Their nodes are in the stalled epoch, and hold their tickets. All sets hold places in the electorate.
   Bitmap idle;  // Of those, the seats of the stalled committee that have sent no list, although others have.
   Bitmap ahead;                      // Their nodes are in a later epoch.

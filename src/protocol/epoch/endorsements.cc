@@ -41,14 +41,16 @@ void EndorsementExchange::advance() {
     endorsers_ = {};
     signatures_.clear();
     has_quorum_ = false;
-    const Scope scope = endorsement_scope(context_.network->id, *endorsed);
-    for (const std::uint32_t own : promises_.speakers().members()) {
-      add(own, promises_.key_of(own).sign(scope, encode(hash_)));
-    }
+    has_news_ = true;
   }
   if (has_quorum_) return;
   const Timeouts& timeouts = outbox_.timeouts;
-  if (std::exchange(has_news_, false)) {
+  if (has_news_) {
+    const Scope scope = endorsement_scope(context_.network->id, *endorsed);
+    for (const std::uint32_t own : (promises_.signers_beside(endorsers_) - endorsers_).members()) {
+      add(own, promises_.key_of(own).sign(scope, encode(hash_)));
+    }
+    has_news_ = false;
     pause_ = timeouts.announce_after_close;
     swap_at_ = std::min(swap_at_, outbox_.now.steady + pause_);
     has_quorum_ = context_.electorate.is_quorum(endorsers_);

@@ -3,7 +3,6 @@
 #include "log/restarting.h"
 #include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/topics.h"
-#include "roster/absence.h"
 
 namespace driftway {
 namespace {
@@ -64,7 +63,14 @@ Bitmap Promises::voices_in_both_states() const {
 
 Bitmap Promises::speakers() const {
   if (own_.empty() || context_.epoch() == Epoch{0} || !is_head()) return {};
-  return voices_in_both_states() - excused_regulars(context_.electorate.current, context_.state.roster);
+  return voices_in_both_states();
+}
+
+Bitmap Promises::signers_beside(const Bitmap& endorsers) const {
+  if (!absence_) absence_ = Absence::among(context_.electorate.current, context_.state.roster);
+  const Bitmap own = speakers();
+  Bitmap willing = own;
+  return absence_->signers_among(willing |= endorsers) & own;
 }
 
 Bitmap Promises::pledgers() const {
@@ -79,25 +85,24 @@ std::uint32_t Promises::percent_of(const Bitmap& places) const {
   return electorate.former.empty() ? 0 : 100 * (places & electorate.former).count() / electorate.former.count();
 }
 
-std::uint32_t Promises::pledged_percent() const {
-  Bitmap counted = pledged_;
-  return percent_of(counted |= excused_);
-}
+std::uint32_t Promises::pledged_percent() const { return percent_of(last_absence_.counted_at_the_gate(pledged_)); }
 
 // A node that has skipped here lacks that state, and excuses nobody. No record could be endorsed under version 4.
-Bitmap Promises::excused_by_the_last_state() const {
+Absence Promises::absence_in_the_last_state() const {
   if (follows_a_record_) return {};
   const auto last = local_.archive.load<State>(Table::kState, context_.epoch() - 1);
   if (!last || !last->takes_attendance()) return {};
-  std::set<PublicKey> keys;
-  for (const std::uint32_t relay : excused_regulars(participation_of(*last).regulars, last->roster).members()) {
-    keys.insert(last->roster[relay].entry.key);
-  }
-  Bitmap excused;
-  for (const std::uint32_t place : context_.electorate.former.members()) {
-    if (keys.contains(context_.electorate.keys[place])) excused.add(place);
-  }
-  return excused;
+  const auto places_of = [&](const Bitmap& relays) {
+    std::set<PublicKey> keys;
+    for (const std::uint32_t relay : relays.members()) keys.insert(last->roster[relay].entry.key);
+    Bitmap places;
+    for (const std::uint32_t place : context_.electorate.former.members()) {
+      if (keys.contains(context_.electorate.keys[place])) places.add(place);
+    }
+    return places;
+  };
+  const Absence absence = Absence::among(participation_of(*last).regulars, last->roster);
+  return {context_.electorate.former, places_of(absence.away), places_of(absence.excused)};
 }
 
 // A pledge that waits for its report is lost if the disk goes first. That adds up with the voices that the last epoch
@@ -143,7 +148,7 @@ void Promises::advance(bool is_closed) {
     has_pledged_the_rest_ = true;
     send_bare_pledges(pledgers() - pledged_);
     if (!passes_gate_) {
-      excused_ = excused_by_the_last_state();
+      last_absence_ = absence_in_the_last_state();
       count_pledges();
     }
   }
@@ -176,8 +181,7 @@ void Promises::check_endorsable(const RestartRecord& record, const RestartRecord
   require(
       record.first_epoch() <= std::max(floor, context_.epoch()) + kMostTermsSkipped * context_.genesis().term_epochs,
       "the record skips too many terms");
-  require(!speakers().empty(),
-          "no relay of this node is a regular that has lately reported, and whose tickets its store holds");
+  require(!speakers().empty(), "no relay of this node is a regular whose tickets its store holds");
 }
 
 Admission Promises::endorse(const RestartRecord& record) try {

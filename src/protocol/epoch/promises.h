@@ -10,8 +10,9 @@
 //   endorse  It endorses only a record that continues its head, and that begins above its floor. That first epoch
 //            becomes its floor. A record needs 60% of this state's voices, and 60% of the last one's. A key has one
 //            signature for both, so the store must be its voice in each state in which it is a regular.
-//   excuse   The regulars that a state excuses (roster/absence.h) endorse nothing there. So once a block has followed
-//            that state, the gate counts them as pledged.
+//   excuse   A state may excuse some of the regulars that are away (roster/absence.h). Once a block has followed it,
+//            the gate may count those as pledged, and then counts no other that is away. They sign a record only when
+//            the endorsers that are not away would be 60% with those others.
 //
 // The head and the floor are on the disk before a pledge or an endorsement leaves.
 //
@@ -20,6 +21,10 @@
 // Colluders are under 20%, so an honest voice did both. That is one store, since one store drew the ticket. Had it
 // pledged first, its head was past 701, and it would not have endorsed. Had it endorsed first, its floor was 720. So
 // 702 is never decided, and the old committee never reaches the new one's epochs.
+//
+// If the gate counted the excused, and no honest one of them has endorsed, the voice that did both is not excused, and
+// so really pledged. If one has, take the two sets of 60% that the last rule names. They share nobody who is away, so
+// again an honest voice really did both.
 //
 // Likewise, two valid records from there share such a store, so their first epochs differ. That store pledges for the
 // lower one only before it endorses the higher, which must then continue the lower. So a replaced committee seals at
@@ -32,6 +37,7 @@
 #include "protocol/common/local_state.h"
 #include "protocol/epoch/cutoff.h"
 #include "protocol/epoch/publisher.h"
+#include "roster/absence.h"
 
 namespace driftway {
 
@@ -43,8 +49,9 @@ class Promises {
   Promises(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox, const Peers& peers,
            const Pool& pool, Publisher& publisher, const Cutoff& cutoff);
 
-  Bitmap speakers() const;  // Those for which this store may endorse.
-  Bitmap pledgers() const;  // Their reports carry the pledge.
+  Bitmap speakers() const;                               // Those for which this store may endorse.
+  Bitmap signers_beside(const Bitmap& endorsers) const;  // Of those, the ones that need wait for no more.
+  Bitmap pledgers() const;                               // Their reports carry the pledge.
   const SecretKey& key_of(std::uint32_t speaker) const { return *own_.at(speaker); }
 
   void on_item(Topic topic, const Part& item);
@@ -65,7 +72,7 @@ class Promises {
   std::uint32_t percent_of(const Bitmap& places) const;
   Bitmap voices_in(Epoch state) const;
   Bitmap voices_in_both_states() const;
-  Bitmap excused_by_the_last_state() const;
+  Absence absence_in_the_last_state() const;
   Bitmap early_pledgers();
   void check_endorsable(const RestartRecord& record, const RestartRecord& head) const;
   void send_bare_pledges(const Bitmap& places);
@@ -80,7 +87,8 @@ class Promises {
   std::map<std::uint32_t, const SecretKey*> own_;
   const bool follows_a_record_;
   Bitmap pledged_;
-  Bitmap excused_;  // Looked up only if the reports have not been enough.
+  mutable std::optional<Absence> absence_;  // Looked up once the node endorses.
+  Absence last_absence_;                    // Looked up only if the reports have not been enough.
   bool has_new_pledges_ = false;
   bool passes_gate_;
   bool were_overdue_ = false;
