@@ -38,6 +38,17 @@ bool has_no_ticket_for(const PublicKey& key, const Machine& machine) {
   return named_tickets(machine.disk.load<State>(Table::kState, machine.head().epoch).value(), {key}).empty();
 }
 
+// With the suspended ones. A store that is marked as recovered erases them all when it starts.
+std::set<Ticket> tickets_on_the_disk(const Machine& machine) {
+  std::set<Ticket> tickets;
+  if (!machine.disk.get({Table::kHead}) || machine.head().quarantine) return tickets;
+  for (const HeldTicket& held :
+       machine.disk.load<HeldTickets>(Table::kTickets).value_or(HeldTickets{{{}, kBlankTicket}})) {
+    tickets.insert(held.ticket);
+  }
+  return tickets;
+}
+
 std::string name_of(Topic topic) {
   if (topic.kind == Kind::kList) return "list";
   if (topic.kind == Kind::kProposal) return "proposal";
@@ -57,8 +68,14 @@ void Checker::on_recovery(const Machine& machine) {
   TicketsOfAHost& tickets = tickets_[machine.host];
   tickets.lost.merge(tickets.drawn);
   tickets.drawn.clear();
+  tickets.in_doubt.clear();
   tickets.has_lost_the_blank = true;
   for (const HostedRelay& relay : machine.installation.settings.relays) note_amnesia(relay.key.public_key());
+}
+
+void Checker::on_doubt(const Machine& machine) {
+  on_recovery(machine);
+  tickets_[machine.host].in_doubt = tickets_on_the_disk(machine);
 }
 
 void Checker::on_move(const PublicKey& key, const Machine& giver, const Machine& taker) {
@@ -73,7 +90,11 @@ void Checker::note_amnesia(const PublicKey& key) {
 }
 
 void Checker::on_revival(const Machine& machine) {
-  tickets_[machine.host].bring_back();
+  TicketsOfAHost& tickets = tickets_[machine.host];
+  for (const Ticket ticket : std::exchange(tickets.in_doubt, {})) {
+    if (ticket == kBlankTicket) tickets.has_lost_the_blank = false;
+    if (tickets.lost.erase(ticket) != 0) tickets.drawn.insert(ticket);
+  }
   for (const HostedRelay& relay : machine.installation.settings.relays) {
     const PublicKey& key = relay.key.public_key();
     if (!machine.holds_back(key)) amnesia_[key].lost_in.reset();
@@ -92,7 +113,8 @@ void Checker::on_clone(const Machine& original, const Machine& clone) {
 // The image may be from before a recovery or after it, and lacks the tickets that were drawn since.
 void Checker::on_rollback(const Machine& machine) {
   TicketsOfAHost& tickets = tickets_[machine.host];
-  tickets.bring_back();
+  tickets.drawn.merge(tickets.lost);
+  tickets.in_doubt = tickets_on_the_disk(machine);
   std::set<Ticket> on_the_image;
   for (const HeldTicket& held : machine.disk.load<HeldTickets>(Table::kTickets).value_or(HeldTickets{})) {
     if (!held.is_suspended) on_the_image.insert(held.ticket);

@@ -23,9 +23,10 @@ class Checker {
   void on_commit(const Machine& honest, std::span<const Write> writes);
   void on_send(const Machine& honest, const Bytes& message);
 
-  void on_recovery(const Machine& machine);                                        // Its keys have lost their tickets.
+  void on_recovery(const Machine& machine);  // Its keys have lost their tickets.
+  void on_doubt(const Machine& machine);     // Likewise, until it is vouched for. Before its store is prepared.
   void on_move(const PublicKey& key, const Machine& giver, const Machine& taker);  // Likewise, on the taker.
-  void on_revival(const Machine& machine);  // It had lost nothing after all, and its keys vote again.
+  void on_revival(const Machine& machine);                       // It has the tickets back that were only in doubt.
   void on_clone(const Machine& original, const Machine& clone);  // Both count against f, as after a rollback.
   void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
 
@@ -55,11 +56,7 @@ class Checker {
     std::set<Ticket> lost;
     bool has_lost_the_blank = false;
     std::map<PublicKey, bool> had_the_blank;  // Of keys that have moved. It stays with the store that had it first.
-
-    void bring_back() {
-      drawn.merge(lost);
-      has_lost_the_blank = false;
-    }
+    std::set<Ticket> in_doubt;                // Lost, but on its disk. The blank one may be among them.
   };
 
   void note_amnesia(const PublicKey& key);

@@ -108,8 +108,11 @@ void Faults::lose_disk(Machine& machine, Loss loss, const Disk& backup) {
   machine.disk = loss == Loss::kEmptied ? Disk{} : backup;
   if (loss == Loss::kRolledBack) {
     simulation_.checker.on_rollback(machine);
+  } else if (loss == Loss::kDoubted) {
+    simulation_.checker.on_doubt(machine);
+    machine.prepare(Origin::kDoubted);
   } else {
-    machine.prepare(loss == Loss::kDoubted ? Origin::kDoubted : Origin::kRecovered);
+    machine.prepare(Origin::kRecovered);
     simulation_.checker.on_recovery(machine);
   }
   down_for(name, machine, timeline_.draw({}, Seconds{3}));

@@ -241,11 +241,19 @@ void RestartTrial::demand_orphans_everywhere() {
   for (Epoch epoch; epoch < reference_.open_epoch(); epoch = epoch + 1) {
     const auto holds = [&](const Machine* node) { return node->disk.has(Table::kOpenings, epoch); };
     if (gaps.that_skips(epoch) == nullptr || std::ranges::none_of(honest_, holds)) continue;
-    for (int waited = 0; !std::ranges::all_of(honest_, holds); ++waited) {
+    // A node without relays is no keeper. It drops an old epoch once enough keepers hold that, and keeps the seal.
+    const auto has_done_its_part = [&](const Machine* node) {
+      const NodeSettings& settings = node->installation.settings;
+      return holds(node) || (settings.relays.empty() && node->disk.has(Table::kSeal, epoch) &&
+                             epoch < gaps.back_from(node->head().epoch, settings.recent_epochs));
+    };
+    for (int waited = 0; !std::ranges::all_of(honest_, has_done_its_part); ++waited) {
       demand(waited < kEpochsToSpreadAnOrphan, "Saved: some keepers still lack the orphan of epoch {}", epoch.value);
       simulation_.run_epochs(1);
     }
-    demand(recompute(simulation_.population.network(), any_node().disk, epoch).statement == reference_[epoch].statement,
+    const Machine& drawn = any_node();
+    const Disk& disk = (holds(&drawn) ? &drawn : *std::ranges::find_if(honest_, holds))->disk;
+    demand(recompute(simulation_.population.network(), disk, epoch).statement == reference_[epoch].statement,
            "Identical: the orphan of epoch {} recomputes to another statement", epoch.value);
     ++timeline_.counts["check: orphans kept by all"];
   }

@@ -316,6 +316,27 @@ TEST(LostTickets, DoNotComeBackWithAnImageOfTheNewDisk) {
   EXPECT_THROW(scene.run_epochs(1), Paused);
 }
 
+TEST(LostTickets, ComeBackByVouchingOnlyIfTheyAreOnTheDisk) {
+  const auto vouch_after = [](Loss loss, bool is_an_old_backup) {
+    Scene scene(seven_nodes());
+    scene.run_epochs(1);
+    const Disk old_backup = scene.node(0).disk;
+    scene.run_epochs(1);
+    scene.simulation.run_for(Seconds{10});
+    for (const Host host : {1, 2}) empty_disk(scene, host);
+    scene.faults.lose_disk(scene.node(0), Loss::kDoubted, Disk(scene.node(0).disk));
+    scene.simulation.run_for(Seconds{20});
+    scene.faults.lose_disk(scene.node(0), loss, is_an_old_backup ? old_backup : Disk(scene.node(0).disk));
+    scene.simulation.run_for(Seconds{20});
+    scene.faults.vouch_for(scene.node(0));
+    scene.run_epochs(1);
+  };
+  EXPECT_NO_THROW(vouch_after(Loss::kDoubted, false));
+  EXPECT_THROW(vouch_after(Loss::kDoubted, true), Paused);
+  EXPECT_THROW(vouch_after(Loss::kRestored, false), Paused);
+  EXPECT_THROW(vouch_after(Loss::kRestored, true), Paused);
+}
+
 TEST(LostTickets, IncludeTheBlankOneOfAKeyThatMoved) {
   Scene scene(seven_nodes());
   scene.simulation.run_for(Seconds{10});
