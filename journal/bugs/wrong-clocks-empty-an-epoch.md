@@ -16,7 +16,7 @@ Status: limit
 - **Fixed at the second attempt.** A node whose clock bore the log's last cutoff out as it opened the epoch closes it no sooner than planned, by the steady clock, whatever the size or length of a step forward.
   A step forward does look just like slow clocks that are put right. But in that world the epoch is only late, by less than its length, and it is whole. That is better than losing it in both, so it is the cost, and the simulator now times such an epoch from its real opening.
   A model found that this at first cost a lone node its report, if it booted with the time of its shutdown. So reports aim at the earlier of the two closes (`Cutoff.ANodeThatBootsWithTheTimeOfItsShutdownStillReports`).
-  If the step lasts, one empty epoch of seconds follows, as after a stall. That breaks the promise Recovery, and is [an open bug](mended-clocks-empty-the-next-epoch.md).
+  If the step lasts, one empty epoch of seconds follows, as after a stall. That broke the promise Recovery, and was [mended later](mended-clocks-empty-the-next-epoch.md).
 - **Fixed at the third attempt.** A restart made a node forget that time, so a quorum that restarted in the epoch of a step still emptied it. The store now keeps it, by the steady clock, which outlasts the process.
   A node uses it if that clock lies between the stored opening and close. The boot's id would say more surely that it is the same clock, but the packaged unit hides it. So the time is stored only after a day of uptime, which a node that starts after a boot does not meet by chance.
   The cost: if a machine is suspended while its node is stopped, the node waits out the rest of that epoch, unless f + 1 others list.

@@ -211,6 +211,10 @@ bool KeyAttacker::on_outgoing(LinkId link, Message& message) {
   if (auto* progress = std::get_if<Progress>(&message)) {
     contacts_[link].ours = *progress;
     if (progress->epoch != epoch_) return true;
+    // So that a member whose clock is fast believes it, and states that time beside the false ones.
+    const Context* context = conspiracy_.context(epoch_);
+    progress->close_is_long_past |=
+        context != nullptr && context->takes_attendance() && plays(Trick::kFalseLists, epoch_);
     for (const auto& [which, hash] : proposals_) {
       if (progress->blocks.size() < kMostBlocksNamed) progress->blocks.push_back(hash);
     }

@@ -90,6 +90,7 @@ class Reader {
   }
   std::uint64_t count();
   void charge(std::size_t memory_bytes);  // Keeps a short input from claiming much memory.
+  bool is_at_end() const { return rest_.empty(); }
   void finish() const { require(rest_.empty(), "bytes follow the end of the value"); }
 
   template <typename T>

@@ -1,5 +1,4 @@
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace cutoff_test {
@@ -334,7 +333,7 @@ TEST(Cutoff, ClocksThatWereAllSlowAndArePutRightCostNoEpoch) {
   for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kLag, kUntilHealed);
   scene.simulation.run_for(Seconds{205});
   EXPECT_TRUE(scene.record({2}).statement.value().complete);
-  scene.simulation.run_for(Seconds{10});  // For an empty epoch, as after a stall.
+  EXPECT_EQ(scene.open_epoch(), Epoch{3});
   EXPECT_EQ(scene.simulation.reference.open().closes_at(),
             stepped_at + Seconds{200} + scene.simulation.shape.epoch_length);
   scene.run_epochs(1);
@@ -353,8 +352,36 @@ TEST(Cutoff, SlowClocksThatArePutRightBeforeTheLoggedCloseLeaveTheNextEpochWhole
   scene.run_epochs(3);
   EXPECT_TRUE(scene.record({2}).statement.value().complete);
   ASSERT_GT(scene.record({3}).opened_at, healed_at + kTimeToHeal);
-  KNOWN_BUG("mended-clocks-empty-the-next-epoch", scene.record({3}).statement.value().complete);
+  EXPECT_TRUE(scene.record({3}).statement.value().complete);
   EXPECT_TRUE(scene.record({4}).statement.value().complete);
+}
+
+TEST(Cutoff, SlowClocksThatArePutRightLeaveTheNextHourWhole) {
+  for (const Seconds lag : {Seconds{600}, Seconds{3300}, Seconds{3570}, Seconds{7200}}) {
+    Scene scene({.epoch_length = std::chrono::hours{1}});
+    for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, -lag, kUntilHealed);
+    ASSERT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() == Epoch{2}; }, Seconds{15000}));
+    scene.simulation.run_for(Seconds{20});
+    scene.faults.heal();
+    scene.run_epochs(2);
+    for (const Epoch epoch : {Epoch{2}, Epoch{3}}) {
+      EXPECT_EQ(scene.record(epoch).block->header.reports, 4) << lag.count() << " s, epoch " << epoch.value;
+    }
+  }
+}
+
+// The members see just what they do above, and so log a close that is too far away.
+TEST(Cutoff, ClocksThatAreAllFastFromMidEpochUntilItsSealPutOffNoVerdict) {
+  for (const Time step : std::vector<Time>{Seconds{1700}, Seconds{3600}, Seconds{7200}, kYear}) {
+    Scene scene({.epoch_length = std::chrono::hours{1}});
+    scene.run_epochs(2);
+    scene.run_to_close(Seconds{-1000});
+    for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, step, Seconds{1060});
+    scene.simulation.run_for(Seconds{1000 + 3600 + 60});
+    EXPECT_EQ(scene.record({2}).block->header.reports, 4) << step.count();
+    EXPECT_EQ(scene.last_sealed().block->header.reports, 4) << step.count();
+    EXPECT_EQ(scene.last_sealed().closes_at(), std::chrono::hours{4}) << step.count();
+  }
 }
 
 // As when every operator installs a release in the same hour, on a machine that has long been up.

@@ -86,6 +86,22 @@ struct Progress {
   // To others, since older releases take no new field: go-betweens are needed.
   bool close_is_out_of_reach = false;  // Likewise: by the sender's clock, no epoch lasts until the logged close.
   bool catching_up = false;            // The sender has no reason to think that its epoch is the network's.
+  // Between members, by the sender's wall clock. Release 0.4.0 takes no further byte, so there is one only if this is
+  // set, which it never is under version 4.
+  bool close_is_long_past = false;
+
+  void write(Writer& writer) const {
+    writer.put_all(epoch, stage, member, overlay, view, blocks, needs_dealings, close_is_out_of_reach, catching_up);
+    if (close_is_long_past) writer.put(true);
+  }
+  static Progress read(Reader& reader) {
+    Progress read;
+    reader.get_all(read.epoch, read.stage, read.member, read.overlay, read.view, read.blocks, read.needs_dealings,
+                   read.close_is_out_of_reach, read.catching_up);
+    read.close_is_long_past = !reader.is_at_end();
+    require(!read.close_is_long_past || reader.get<bool>(), "a flag that is not set must be left out");
+    return read;
+  }
 
   bool operator==(const Progress&) const = default;
   bool has_reached(Epoch other, Stage other_stage) const {

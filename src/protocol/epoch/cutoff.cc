@@ -80,18 +80,23 @@ void Cutoff::follow_wall_clock() {
   believed_close_ = close_by_wall_clock();
 }
 
+bool Cutoff::is_long_past() const { return outbox_.now.wall >= context_.state.closes_at + outbox_.timeouts.grace; }
+
 void Cutoff::advance() {
   follow_wall_clock();
   was_within_reach_ |= !is_too_far();
-  if (!roles_.is_member() || doubts_until_ || outbox_.now.wall < context_.state.closes_at + outbox_.timeouts.grace) {
+  if (!roles_.is_member() || doubts_until_ || !is_long_past()) {
+    clocks_agree_ = false;
     return overdue_since_.reset();
   }
   if (!overdue_since_) overdue_since_ = outbox_.now.steady;
-  if (clock_is_fast_ || !outbox_.due(*overdue_since_ + outbox_.timeouts.heartbeat)) return;
-  const Epoch epoch = context_.epoch();
-  clock_is_fast_ = peers_.quorum_says(
-      [epoch](const Progress& theirs) { return theirs.epoch == epoch && theirs.stage == Stage::kOpen; },
-      *overdue_since_);
+  if (clocks_agree_ || !outbox_.due(*overdue_since_ + outbox_.timeouts.heartbeat)) return;
+  const auto has_it_open = [epoch = context_.epoch()](const Progress& theirs) {
+    return theirs.epoch == epoch && theirs.stage == Stage::kOpen;
+  };
+  const auto agrees = [&](const Progress& theirs) { return has_it_open(theirs) && theirs.close_is_long_past; };
+  clock_is_fast_ = clock_is_fast_ || peers_.quorum_says(has_it_open, *overdue_since_);
+  clocks_agree_ = clock_is_fast_ && peers_.quorum_says(agrees, *overdue_since_);
 }
 
 // The steady clock says that the close is about due, and so does the wall clock of some honest seat. Neither would if
@@ -109,7 +114,7 @@ WallTime Cutoff::time_to_state() const {
   const WallTime close = context_.state.closes_at;
   const WallTime now = outbox_.now.wall;
   const bool clock_is_slow = now + outbox_.timeouts.grace < close && is_due_by_other_clocks();
-  return clock_is_slow || (clock_is_fast_ && now > close) ? close : now;
+  return clock_is_slow || (clock_is_fast_ && !clocks_agree_ && now > close) ? close : now;
 }
 
 // A step forward may have put this one clock right, so the node gets ready for that close too, unless it is past.

@@ -14,7 +14,8 @@ namespace driftway {
 // stall. But clocks that step back only seem to put a sound close out of reach, so that epoch runs its planned length.
 //
 // A step forward shortens no epoch that the node opened in step with the committee's clocks, though it restarts. If
-// those were all slow, and the step has put them right, that epoch is sealed late but whole.
+// those were all slow, and the step has put them right, that epoch is sealed late but whole. Its lists state
+// the new time if a quorum has it, so that the next epoch is whole too.
 class Cutoff {
  public:
   Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const Peers& peers, const Pool& pool,
@@ -30,6 +31,8 @@ class Cutoff {
 
   // Whether the node would give up the logged close at once, since by its wall clock no epoch lasts that long.
   bool is_out_of_reach() const;
+
+  bool is_long_past() const;  // By the wall clock alone.
 
   // By this node's clock, by the lists of others, or because the close is given up.
   bool has_closed() const;
@@ -74,6 +77,7 @@ class Cutoff {
   bool was_within_reach_ = false;
   std::optional<SteadyTime> overdue_since_;
   bool clock_is_fast_ = false;  // A quorum kept the epoch open long after this node's clock had closed it.
+  bool clocks_agree_ = false;   // So did a quorum whose own clocks had closed it too.
 };
 
 }  // namespace driftway

@@ -73,7 +73,8 @@ Progress OpenEpoch::progress() const {
           .view = voter_.view(),
           .blocks = {blocks.end() - std::min<std::ptrdiff_t>(std::ssize(blocks), kMostBlocksNamed), blocks.end()},
           .needs_dealings = dealer_.is_in_need(),
-          .close_is_out_of_reach = cutoff_.is_out_of_reach()};
+          .close_is_out_of_reach = cutoff_.is_out_of_reach(),
+          .close_is_long_past = context_->takes_attendance() && cutoff_.is_long_past()};
 }
 
 Stance OpenEpoch::stance() const {

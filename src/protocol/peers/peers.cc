@@ -210,6 +210,7 @@ void Peers::tell(LinkId link, Peer& peer) {
     progress.view = own_.view;
     progress.needs_dealings = own_.needs_dealings;
     progress.close_is_out_of_reach = own_.close_is_out_of_reach;
+    progress.close_is_long_past = own_.close_is_long_past && peer.progress->epoch == own_.epoch;
   } else {
     progress.needs_dealings = uses_go_betweens();
   }
