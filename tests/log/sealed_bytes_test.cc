@@ -174,6 +174,26 @@ statement 2a4e93c8c86cf2bffaa2a9ccbeb8c88b6cd4d644df318dba148640abcc0fcfde
 )");
 }
 
+// Two records from one base, of which the second continues the first, and the first verdict that follows.
+TEST(SealedBytes, OfARestartUnderVersion5AreReproduced) {
+  Chain chain(small_genesis(20, 7, {5}), with_made_up_findings({5}));
+  chain.close();
+  chain.close(with_every_kind_of_part(chain, 20, 10));
+  chain.restart(15);
+  const RestartProof proof = chain.restart();
+  chain.close();
+  EXPECT_EQ(fmt::format("record {}\nproof {}\n{}", to_hex(proof.restart.record.hash()), to_hex(hash_of("proof", proof)),
+                        hashes_in(chain.close().statement)),
+            R"(record 04e51710297a617b6bde5145994ebf9c45babff147519f7dd694066964ea7171
+proof b7d2a42ed4c0982b6c7c9dd9fdff2564a22515af8ad7dfba43eaf3ab50ad6ed5
+block 4d626c1a97d468727748cfcbf4683ae4a33c06db21f3bb36fec8773fd214dca6
+verdict eff08b20389bdf73c0fc52eba97a4e54ed68d5c63e855962dfc13b93ee35b551
+table 4b705c3636450a37c752334ea94fc9f22effc016085fd05ff4a12a1ca947fff0
+state 35cbbe36eb8940c4469a7a85c94aac028e35d82965024be6fadb8745524d8bcc
+statement a507f480be8337e624c2e5f53d3dcae95fcc87ab460a43f8e379870a68b60a84
+)");
+}
+
 }  // namespace
 }  // namespace sealed_bytes_test
 }  // namespace driftway::testing
