@@ -1,4 +1,4 @@
-"""What the releases of versions 1 to 4 stored opens whole. The scripts in tests/released say how it was made."""
+"""What the releases of versions 1 to 5 stored opens whole. The scripts in tests/released say how it was made."""
 
 import contextlib
 import csv
@@ -47,6 +47,7 @@ class Released(NetworkTest):
         ]
         ended = json.loads((self.folder / "ended.txt").read_text())
         self.last, self.first_of_version_4 = ended["epoch"], ended.get("first_of_version_4")
+        self.skipped = ended.get("skipped", [])
         # The programs' clocks go on from the moment at which the network was stopped.
         shift = self.folder / "clock"
         shift.write_bytes(struct.pack("q", round((ended["time"] - time.time()) * 1e9)))
@@ -70,13 +71,13 @@ class Released(NetworkTest):
 
     def check_every_epoch(self):
         expected = (self.folder / "summaries.txt").read_text()
-        epochs = range(self.last + 1)
+        epochs = [epoch for epoch in range(self.last + 1) if epoch not in self.skipped]
         summaries = [self.recompute(self.homes[1], "--epoch", epoch, "--format", "summary") for epoch in epochs]
         self.assertEqual("".join(summaries), expected)
         verdict = self.recompute(self.homes[2], "--epoch", self.last, "--format", "csv")
         self.assertEqual(verdict, without_vast_circles((self.folder / "verdict.csv").read_text()))
         exported = ["--genesis", self.genesis, "--file", self.folder / "exported.epoch", "--format", "summary"]
-        self.assertEqual(run(PROGRAM, "recompute", *exported), summaries[self.last - 3])
+        self.assertEqual(run(PROGRAM, "recompute", *exported), summaries[-4])
         return verdict
 
     def start(self, home, *flags, program=PROGRAM, **options):
@@ -158,7 +159,7 @@ class Released(NetworkTest):
 
 class ToolFilesTest(NetworkTest):
     def test_what_each_releases_init_fit_and_genesis_wrote_means_the_same(self):
-        for release in ("rule1", "rule2", "rule3", "rule4"):
+        for release in ("rule1", "rule2", "rule3", "rule4", "rule5"):
             home = shutil.copytree(ROOT / "tests/released" / release, self.folder / release)
             (home / "relay.key").chmod(0o600)
             settings = ["--config", home / "node.toml"]
@@ -169,6 +170,41 @@ class ToolFilesTest(NetworkTest):
             inputs = [home / "request.csv", "--model", home / "model.csv", "--directory", home / "directory.csv"]
             named = ["--network", "trial", "--seed", "5e" * 32, "--force", *TRUST_FOUNDERS]
             run(PROGRAM, "genesis", *inputs, *named, "--out", home / "new.bin")
+
+
+class Rule5Test(Released):
+    """Its log was restarted once."""
+
+    fixture = "rule5.tar.xz"
+
+    def test_every_epoch_of_version_5_recomputes_to_what_the_release_gave(self):
+        self.assertTrue(self.skipped)
+        self.assertIn("verified", self.check_every_epoch())
+
+    def test_a_network_of_version_5_goes_on_with_its_clients_and_takes_in_a_new_node(self):
+        for home in self.homes:
+            self.start(home, "--moved")
+        self.start(self.newcomer("archive = true"), "--new")
+        self.await_verdict(self.last + 2)
+        self.check_clients_reach(self.last + 2, "--all")
+        from_genesis = ["--checkpoint", self.genesis, "--state", self.folder / "new-state", "--from", self.urls[0]]
+        run(PROGRAM, "fetch", *from_genesis, "--all", env=self.back_then)
+
+    def test_the_restart_of_version_5_is_the_one_in_its_notice(self):
+        self.start(self.homes[0], "--moved")
+        need(lambda: self.get(f"{self.urls[0]}/v1/status"), "the node")
+        notice = [self.folder / "restart.txt", "--config", self.homes[0] / "node.toml"]
+        said = run(PROGRAM, "restart", *notice, env=self.back_then)
+        self.assertIn("has already been restarted", said)
+        self.assertIn(f"from epoch {self.skipped[0] - 1} at epoch {self.skipped[-1] + 1}", said)
+
+    def test_the_history_of_version_5_has_every_epoch(self):
+        self.check_history()
+
+    def test_a_study_of_version_5_keeps_its_standing(self):
+        judged = self.judge_study()
+        self.assertNotIn("an older rule judged", judged.stderr)
+        self.check_standing_is_kept(judged)
 
 
 class Rule4Test(Released):
