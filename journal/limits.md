@@ -14,7 +14,7 @@ So we pinned each with a test that shows the limit, and did not file it as a bug
 | Mended clocks make an epoch late. | They look just like right clocks that step forward. | `Cutoff.ClocksThatWereAllSlow…` |
 | In a stall, nodes serve `held`. | The silent could be sealing epochs elsewhere. | `CatchingUp.HalfOfTheSeatsVouchForNoLatest…` |
 | A flood from P providers leaves a node without relays lasting links to 32 of every P nodes. | Only its address tells it from the flood. | `FloodTest.WithEverNewProviders…` |
-| Sixty new addresses hold up an `export` for many minutes. To fill the clients' lane takes over 16,000 providers. | They look like auditors until they have taken more. | `SharedLine.NewAddressesKeepOutTheirLike…` |
+| Sixty new addresses hold up an `export` for many minutes, and 200 for up to 45 in a simulation. To fill the clients' lane takes over 16,000 providers. | They look like auditors until they have taken more. | `SharedLine.NewAddressesKeepOutTheirLike…` |
 
 ## Clients
 
