@@ -451,7 +451,7 @@ components:
         directory_stale: {type: boolean, description: Only a signed directory has dates.}
         troubles: {type: array, items: {type: string}, description: What the operator must see to.}
         last_epoch_incomplete: {type: boolean}
-        incomplete_because: {type: string, description: "What the last epoch lacked. Empty after a restart."}
+        incomplete_because: {type: string, description: "What the last epoch lacked. Empty once the node has been stopped and started."}
         seats: {type: array, items: *whole}
         leader: *whole
         is_leader: {type: boolean}

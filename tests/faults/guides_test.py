@@ -130,9 +130,10 @@ class Guides(NetworkTest):
 
     def launch_anew(self) -> None:
         # restart_test.py has the restart itself.
-        self.shell("mkdir requests; for n in n?; do cp $n/request.csv requests/$n.csv; done")
-        swaps = {"--data data": "--data n1/data", "NAME": "trial", "HEX64": "5e" * 32}
+        self.shell("cat n?/request.csv > founders.csv")
+        swaps = {"--data data": "--data n1/data", "NAME": "trial", "HEX64": "5e" * 32, "TIME": utc(3600)}
         printed = self.shell(script("restart.md", without="driftway-audit restart", swaps=swaps))
+        self.assertIn("id,", Path("dead.csv").read_text())
         self.assertRegex(printed, r"founders +4, of which [1-4] ha")
 
     def test_a_fleet_founds_a_network(self) -> None:
