@@ -150,7 +150,7 @@ class HistoryTest(unittest.TestCase):
         last = max(ledger.results.accuracies)
         for row in ledger.verdicts[last].rows:
             row.update(status="unverified", reason="inconclusive")
-        honest, _, _, liars, _ = ledger.results.accuracies[last]
+        honest, liars = ledger.results.accuracies[last].honest, ledger.results.accuracies[last].liars
         check_accuracy(promises, [{1: Accuracy(honest, set(), set(), liars, liars)}])
         self.assertEqual(list(ledger.results.violations), ["Accurate: as before the faults"])
 
