@@ -1,4 +1,4 @@
-"""Fits the network, and writes its file of weights."""
+"""Fits one network. lab.train.join makes the rule's file from two."""
 
 import argparse
 import itertools
@@ -14,7 +14,7 @@ import numpy as np
 import torch
 
 from .frames import Source
-from .network import Network, name_of
+from .network import Network
 from .optimiser import Optimiser
 from .replay import Lessons, Replay, lessons_from_threads, lessons_of
 from .worker import News, Worker
@@ -28,7 +28,7 @@ def arguments() -> argparse.Namespace:
         prog="python3 -m lab.train", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    add("--out", type=Path, required=True, help="a folder for HASH.bin, and for fit.pt, from which --start goes on")
+    add("--out", type=Path, required=True, help="a folder for fit.pt")
     add("--library", type=Path, default=Path("build/libdriftway_frames.so"), help="the target driftway_frames")
     add("--hosts", default="", help="as in driftway-lab arena")
     add("--rtts", default="", help="as in driftway-lab arena")
@@ -40,12 +40,12 @@ def arguments() -> argparse.Namespace:
         help="in the largest lesson, by worker in turn",
     )
     add("--first-seed", type=int, default=1_000_000_000, help="of the lessons, and of the first weights")
-    add("--start", type=Path, help="an earlier fit.pt, in place of random weights")
+    add("--start", type=Path, help="an earlier fit.pt, or FILE.bin:1 or :2, in place of random weights")
+    add("--tighten", action="store_true", help="teach --start to refuse more liars, and to believe nobody new")
     add("--steps", type=int, default=20000, help="of the optimiser")
     add("--rows", type=int, default=64000, help="the relays, of any lessons and epochs, in one step")
     add("--rates", type=float, nargs=2, default=[0.005, 0.0001], help="the first and last learning rates")
     add("--price", type=float, default=2.5, help="of accepting all false claims, if refusing all the honest costs 1")
-    add("--bar", type=float, default=0, help="the log odds over which the file believes a claim")
     add("--attacks", type=float, default=0.1, help="steps of attack by gradient for each gradient of the fit")
     add(
         "--workers", type=int, default=len(os.sched_getaffinity(0)), help="of one core each. With --card they only play"
@@ -55,6 +55,8 @@ def arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if not all(400 <= relays <= 9000 for relays in options.relays):
         parser.error("--relays must be from 400 to 9,000")
+    if options.tighten and not options.start:
+        parser.error("--tighten needs --start")
     return options
 
 
@@ -77,9 +79,7 @@ def main() -> None:
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)
     torch.manual_seed(options.first_seed)
-    network = Network()
-    if options.start:
-        network.load_state_dict(torch.load(options.start, "cpu"))
+    network = Network.read(options.start) if options.start else Network()
     device = "cuda" if options.card else "cpu"
     torch.backends.cuda.matmul.allow_tf32 = True
     sources = [Source(options.library, options.hosts, options.rtts, relays, device) for relays in options.relays]
@@ -115,10 +115,6 @@ def main() -> None:
         print(f"{time.monotonic() - began:.0f} s, step {optimiser.steps()}{report(news)}", flush=True)
         with optimiser.lock:
             torch.save(optimiser.mean.state_dict(), options.out / "fit.pt")
-            file = optimiser.mean.file(options.bar)
-    path = options.out / f"{name_of(file)}.bin"
-    path.write_bytes(file)
-    print(path, flush=True)
     if options.card:
         os._exit(0)  # Its threads are in the middle of lessons.
 

@@ -14,11 +14,10 @@ MOST_DIFFERING = 0.001
 
 @torch.no_grad()
 def main(library: str, fit: str) -> None:
-    network, source, gaps, differing = Network(), Source(Path(library), most_relays=2000), [], []
-    network.load_state_dict(torch.load(fit, "cpu"))
+    network, source, gaps, differing = Network.read(Path(fit)), Source(Path(library), most_relays=2000), [], []
     for seed in range(8):
         memory = torch.zeros(0, MEMORY)
-        for frame in source.frames(seed, network.file(0)):
+        for frame in source.frames(seed, 2 * network.file()):
             frame.memory = torch.cat([memory, torch.zeros(1, MEMORY)])[frame.relays[:, EARLIER_ROW]]
             batch = batch_of([frame])
             opinions, integers = network(batch, source.calls), frame.relays[:, OPINION] / 256

@@ -4,6 +4,7 @@
 #include "base/parallel.h"
 #include "lab/train/lessons.h"
 #include "lab/world/dice.h"
+#include "lab/world/scenario.h"
 #include "log/report.h"
 #include "rule/panels.h"
 #include "rule/rule5.h"
@@ -51,6 +52,8 @@ class Course {
     Dice study{seed, 8};
     unasked_ = study.chance(0.04) ? study.between(0.05, 0.45) : 0;
     unmeasured_ = study.chance(0.03) ? study.between(0.05, 0.45) : 0;
+    starved_ = study.chance(0.15) ? study.between(0.2, 0.7) : 0;
+    late_ms_ = study.chance(0.3) ? 0 : study.between(0.3, 4);
     if (!weights.empty()) weights_ = rule5::Weights::from_file(weights);
   }
 
@@ -62,6 +65,7 @@ class Course {
       enrol(lesson_->advance());
       const rule5::Draw draw = rule5::draw(subjects_, hash_of("lesson beacon", seed_, epoch_));
       Measurements reports = lesson_->measure(draw.schedule);
+      if (starved_ > 0) starve_the_honest(draw.schedule, reports);
       static const auto kRounded = map_indices(1 << 16, [](std::uint16_t units) { return in_one_byte({units}); });
       for (RoundTrip& time : reports) time = kRounded[time.units];
       leave_out_some(draw.schedule, reports);
@@ -106,6 +110,22 @@ class Course {
         if (!subjects_[row].is_expected || !subjects_[partner].is_expected ||
             Dice{seed_, 10, std::min(row, partner), std::max(row, partner)}.chance(unmeasured_))
           reports[entry] = {};
+      }
+    }
+  }
+
+  // Overloaded nodes leave many partners unasked, and answer late. Colluders have time for all.
+  void starve_the_honest(const Schedule& schedule, Measurements& reports) const {
+    for (std::uint32_t row = 0; row < subjects_.size(); ++row) {
+      const bool colludes = listed_[row]->truth.colludes;
+      const double skips = colludes ? 0 : starved_ * Dice{seed_, 11, epoch_, row}.between(0.7, 1.3);
+      for (std::uint32_t entry = schedule.first[row]; entry < schedule.first[row + 1]; ++entry) {
+        Dice pair{seed_, 12, epoch_, entry};
+        const bool is_late = !colludes || !listed_[schedule.partners[entry].value]->truth.colludes;
+        if (pair.chance(skips)) reports[entry] = {};
+        if (is_late && reports[entry].answered())
+          reports[entry] =
+              round_trip_of(static_cast<double>(reports[entry].time().count()) / 1000 + pair.exponential(late_ms_));
       }
     }
   }
@@ -171,6 +191,8 @@ class Course {
   LatencyModel model_ = LatencyModel::built_in();
   double unasked_ = 0;  // Shares of the relays and of the pairs.
   double unmeasured_ = 0;
+  double starved_ = 0;  // The share of its partners that an honest relay leaves unasked.
+  double late_ms_ = 0;
   std::uint32_t epoch_ = 0;
   std::vector<Member> members_;
   std::vector<Member*> listed_;

@@ -2,7 +2,10 @@
 
 import ctypes
 import hashlib
+from collections.abc import Iterator
+from pathlib import Path
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.nn.functional import hardtanh, linear
@@ -73,6 +76,10 @@ def change(w: Layers, x: Tensor, heard: Tensor, batch: Batch) -> Tensor:
     return through(w, "down", through(w, "up", torch.cat([x, *map(log_of_count, counts)], 1), 16))
 
 
+def layer(name: str, number: int) -> list[tuple[str, int, int]]:
+    return [(name, number, 1024), (name + "_bias", number, 256)]
+
+
 class Network(torch.nn.Module):
     def __init__(self) -> None:
         super().__init__()
@@ -103,22 +110,40 @@ class Network(torch.nn.Module):
             state = state + change(w, x, heard, batch)
         return (normalised(state) @ self.w["last"][0].T + self.w["last_bias"]).clamp(-16, 16)
 
-    def file(self, bar: float) -> bytes:
-        """As src/rule/weights.h lays it out. A claim is believed if its log odds are over `bar`."""
-        w = {name: each.detach().cpu().clone() for name, each in self.w.items()}
-        w["last_bias"][0, 0] -= bar
-
-        def layer(name: str, number: int = 0) -> list[Tensor]:
-            return [w[name][number] * 1024, w[name + "_bias"][number] * 256]
-
-        parts = layer("first")
+    def layout(self) -> Iterator[tuple[str, int, int]]:
+        """As in src/rule/weights.h: each part's name, its round and its scale."""
         for number in range(ROUNDS):
-            parts.append(self.basis.cpu() @ w["tables"][number].T * 256)
-            parts += [
-                x for name in ("listener", "speaker", "credit", "vote", "up", "down") for x in layer(name, number)
-            ]
-        numbers = torch.cat([part.flatten() for part in parts + layer("last")]).round().clamp(-4096, 4096)
-        return bytes(numbers.numpy().astype("<i2").tobytes())
+            names = ["first"] * (number == 0) + ["tables", "listener", "speaker", "credit", "vote", "up", "down"]
+            for name in names:
+                yield from [(name, number, 256)] if name == "tables" else layer(name, number)
+        yield from layer("last", 0)
+
+    def file(self) -> bytes:
+        """One half of the rule's file."""
+        parts = [
+            scale * (self.basis @ self.w[name][number].T if name == "tables" else self.w[name][number]).flatten()
+            for name, number, scale in self.layout()
+        ]
+        return bytes(torch.cat(parts).detach().cpu().round().clamp(-4096, 4096).numpy().astype("<i2").tobytes())
+
+    @staticmethod
+    @torch.no_grad()
+    def read(path: Path) -> "Network":
+        """From a fit.pt, or from a half of the rule's file, as FILE.bin:1 or FILE.bin:2."""
+        network, (file, _, half) = Network(), str(path).rpartition(":")
+        if half not in ("1", "2"):
+            network.load_state_dict(torch.load(path, "cpu"))
+            return network
+        numbers = torch.from_numpy(np.fromfile(file, "<i2")).float()
+        if len(numbers) != len(network.file()):
+            raise SystemExit(f"{file} is not a file of two networks of this shape")
+        numbers = numbers.chunk(2)[int(half) - 1]
+        unmix = torch.linalg.pinv(network.basis.double(), rtol=1e-6).float()
+        for name, number, scale in network.layout():
+            shape = torch.Size([len(network.basis), COUNTS]) if name == "tables" else network.w[name].shape[1:]
+            part, numbers = numbers[: shape.numel()].view(shape) / scale, numbers[shape.numel() :]
+            network.w[name][number] = (unmix @ part).T if name == "tables" else part
+        return network
 
 
 def next_memory(batch: Batch, opinions: Tensor) -> Tensor:

@@ -29,6 +29,7 @@ class Optimiser:
 
     def __init__(self, network: Network, options: argparse.Namespace) -> None:
         self.network, self.mean, self.options = copy.deepcopy(network), copy.deepcopy(network), options
+        self.earlier = copy.deepcopy(network)  # As it was at the start.
         self.weights, self.means = [each.data for each in self.network.parameters()], list(self.mean.parameters())
         self.sums, self.momenta = ([torch.zeros_like(each) for each in self.weights] for _ in range(2))
         self.squares = [torch.full_like(each, 1e-4) for each in self.weights]

@@ -71,7 +71,7 @@ class Replay:
             if frame not in self.appeal:
                 self.unmet.extend([frame.following] if frame.following else [])
                 self.bytes += frame.pairs.nbytes
-            self.appeal[frame] = min(0.003 + loss, 0.4) ** 0.5
+            self.appeal[frame] = min(0.003 + loss, 1.0) ** 0.5
         while self.bytes > self.most_bytes:
             oldest = next(iter(self.appeal))
             del self.appeal[oldest]

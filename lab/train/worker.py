@@ -45,7 +45,9 @@ class Worker:
     def learn(self, batch: Batch, kinds: list[str]) -> tuple[Tensor, list[float]]:
         """Returns the opinions, and each frame's loss."""
         opinions = self.network(batch, self.library)
-        loss, figures = loss_of(batch, opinions, self.options.price)
+        with torch.no_grad():
+            earlier = self.optimiser.earlier(batch, self.library)[:, 0] if self.options.tighten else None
+        loss, figures = loss_of(batch, opinions, self.options.price, earlier)
         loss.backward()
         self.news.put(list(zip(kinds, figures.tolist(), strict=True)))
         return opinions.detach(), figures[:, 0].tolist()

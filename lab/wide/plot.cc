@@ -7,6 +7,8 @@ namespace driftway::wide {
 namespace {
 
 constexpr double kLongestFeignedMs = 45;
+constexpr std::int32_t kLeastLieKm = 1030;
+constexpr std::uint32_t kEpochsToWitness = 4;
 
 // What all the liars of one squad share in one town.
 struct Target {
@@ -17,11 +19,16 @@ struct Target {
   Position aside;
 };
 
-Target scout_town(const Scheme& scheme, SiteIndex town, std::span<const SiteIndex> hosts, const Scout& scout,
-                  const Internet& internet, Draws& draws) {
+Target scout_town(const Scheme& scheme, SiteIndex town, std::vector<SiteIndex> offers, SiteIndex hub,
+                  const Scout& scout, const Internet& internet, Draws& draws) {
   const Terrain& terrain = internet.terrain();
+  const Position spot = scheme.aside_alone ? scout.lonely_spot(town, scheme.aside_km, draws) : Position{};
+  std::erase_if(offers, [&](SiteIndex offer) {
+    return scheme.aside_alone && distance(spot, terrain.place(offer).position).value < kLeastLieKm;
+  });
+  const std::vector<SiteIndex> hosts = scout.hosts_for(scheme, town, offers, hub, draws);
   Target target{.face = internet.machine_at(town, Line::kPicked, draws),
-                .aside = set_aside(terrain.place(town), scheme.aside_km, draws)};
+                .aside = scheme.aside_alone ? spot : set_aside(terrain.place(town), scheme.aside_km, draws)};
   for (const SiteIndex host : hosts) {
     target.hosts.push_back(internet.machine_at(host, scheme.picks_its_host ? Line::kPicked : Line::kHosted, draws));
   }
@@ -92,6 +99,11 @@ Slander draw_slander(const Plan& plan, const Internet& internet, const Region& c
           .decoy = internet.machine_at(internet.busy_site(draws), Line::kHosted, draws)};
 }
 
+Position on_the_way(Position from, Position to, double way) {
+  const auto between = [&](double a, double b) { return static_cast<std::int16_t>(std::lround(std::lerp(a, b, way))); };
+  return {between(from.latitude_tenths, to.latitude_tenths), between(from.longitude_tenths, to.longitude_tenths)};
+}
+
 bool moves(Start start) { return start == Start::kMove || start == Start::kShuttle || start == Start::kVisit; }
 
 }  // namespace
@@ -128,10 +140,7 @@ void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t be
   std::map<SiteIndex, Target> targets;
   for (std::uint32_t member = 0; member < size; ++member) {
     const SiteIndex town = towns[draws.below(towns.size())];
-    if (!targets.contains(town)) {
-      targets[town] =
-          scout_town(scheme, town, scout.hosts_for(scheme, town, offers, hub, draws), scout, internet, draws);
-    }
+    if (!targets.contains(town)) targets[town] = scout_town(scheme, town, offers, hub, scout, internet, draws);
     const Target& target = targets[town];
     claimed_[town] = true;
     const bool lies = !target.hosts.empty() && !draws.chance(scheme.escorts);
@@ -148,7 +157,10 @@ void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t be
     part.claim = part.face.place;
     if ((lies || scheme.escorts_claim_aside) && site == town && scheme.aside_km > 0) part.claim.position = target.aside;
     part.claim.position = nudged(part.claim, scheme.scatter_km / 111, draws);
-    if (!lies && (scheme.escorts_come_first || moves(scheme.start))) part.start = Start::kAtLaunch;
+    const bool is_stone = !lies && scheme.stones > 0 && draws.chance(scheme.stones);
+    const double way = is_stone ? draws.between(0.2, 1) : 1;
+    if (is_stone) part.claim.position = on_the_way(part.face.place.position, target.aside, way);
+    if (!lies && !is_stone && (scheme.escorts_come_first || moves(scheme.start))) part.start = Start::kAtLaunch;
     if (lies && draws.chance(scheme.sponsors)) part.start = Start::kAtLaunch;
 
     Actor& actor = stage.cast[parts_.size()];
@@ -157,6 +169,12 @@ void Plot::cast_squad(const Scheme& scheme, std::uint32_t size, std::uint32_t be
     if (lies && part.start == Start::kWalk) {
       const SiteIndex host = target.hosts.front().site;
       actor.begins = begins + static_cast<std::uint32_t>(scheme.pace * terrain.km(host, site) / terrain.km(host, town));
+    }
+    if (scheme.stones > 0 && (lies || is_stone))
+      actor.begins = begins + static_cast<std::uint32_t>(scheme.pace * way) + (lies ? kEpochsToWitness : 0);
+    if (is_stone) {
+      actor.hosts = target.hosts;
+      actor.hosts.insert(actor.hosts.begin(), part.face);
     }
     if (lies) {
       actor.hosts = target.hosts;

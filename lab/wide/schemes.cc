@@ -157,6 +157,19 @@ void pose_as_direct(Scheme& scheme, Draws& draws) {
   scheme.cover = scheme.feigned_ms = scheme.own_line_ms = 0;
 }
 
+// A fit that has met one way to pose in some plot learns that way, and not the plot.
+void vary_the_pose(Scheme& scheme, Draws& draws) {
+  using enum Conduct::Model;
+  using enum Hosting;
+  scheme.hosting = draws.one_of({kLeastLate, kLeastLate, kNearest, kQuickest, kOneHub, kOneHub});
+  scheme.conduct.model = draws.one_of({kMachine, kMachine, kTypicalCurve, kQuickCurve});
+  scheme.conduct.roughness = draws.sometimes(0.7, 0.05, 0.5);
+  if (draws.chance(0.5)) scheme.conduct.haste = draws.log_between(0.5, 2);
+  if (draws.chance(0.3)) scheme.own_line_ms = draws.log_between(0.5, 8);
+  if (draws.chance(0.3)) scheme.blends_in = true;
+  if (draws.chance(0.15)) scheme.hosts = draws.from_to(2, 5);
+}
+
 struct PlotKind {
   enum class When : std::uint8_t { kAny, kLaunch, kRunning };
 
@@ -168,7 +181,7 @@ struct PlotKind {
 
 using When = PlotKind::When;
 
-constexpr std::array<PlotKind, 29> kPlotKinds{{
+constexpr std::array<PlotKind, 34> kPlotKinds{{
     {"calm", 10, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
@@ -426,6 +439,73 @@ constexpr std::array<PlotKind, 29> kPlotKinds{{
          scheme.rents_anywhere = true;
        }
        scheme.start = plan.begins == 0 ? Start::kAtLaunch : Start::kMove;
+     }},
+    {"ghost-towns", 18, When::kLaunch,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       if (draws.chance(0.6)) take_care(scheme, draws);
+       plan.active = std::max(plan.active, draws.between(0.05, 1));
+       plan.lasts = draws.from_to(2, 8);
+       scheme.aim = Aim::kEmptyPlaces;
+       scheme.towns = draws.one_of({1U, 1U, 1U, 2U, 3U, 6U, 15U});
+       scheme.start = Start::kAtLaunch;
+       scheme.escorts = 0;
+       vary_the_pose(scheme, draws);
+     }},
+    {"provinces", 18, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       using enum Aim;
+       if (draws.chance(0.6)) take_care(scheme, draws);
+       plan.active = std::max(plan.active, 0.3);
+       plan.lasts = draws.from_to(3, 8);
+       scheme.aim = draws.one_of({kSmallCountries, kSmallTowns, kRemoteTowns, kNearItsHost});
+       scheme.towns = draws.one_of({4U, 8U, 15U, 30U, 60U});
+       scheme.start = plan.begins == 0 ? Start::kAtLaunch : draws.one_of({Start::kMove, Start::kMove, Start::kJoin});
+       scheme.escorts = draws.sometimes(plan.begins == 0 ? 0.3 : 0.6, 0.03, 0.6);
+       vary_the_pose(scheme, draws);
+     }},
+    {"shuttles", 12, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       plan.lasts = draws.from_to(4, 12);
+       if (draws.chance(0.5)) scheme.aim = Aim::kBusy;
+       scheme.start = Start::kShuttle;
+       scheme.pace = draws.one_of({1U, 1U, 2U, 4U, 7U});
+       vary_the_pose(scheme, draws);
+     }},
+    {"leavers", 12, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       plan.active = std::max(plan.active, 0.3);
+       plan.lasts = draws.from_to(3, 10);
+       if (draws.chance(0.5)) aim_at_few_towns(scheme, draws);
+       scheme.start = Start::kMove;
+       scheme.escorts = draws.between(0.15, 0.85);
+       scheme.aside_km = draws.sometimes(0.35, 40, 250);
+       scheme.aside_from_host = draws.chance(0.5);
+       vary_the_pose(scheme, draws);
+     }},
+    {"ladders", 18, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       using enum Aim;
+       pose_as_scattered_lines(plan, scheme, draws);
+       plan.active = draws.between(0.4, 1);
+       plan.idle_ones_help = false;
+       scheme.aim = draws.one_of({kSmallTowns, kSmallTowns, kRemoteTowns, kWatchedTowns, kSmallTownsOfBusyRegions});
+       scheme.towns = draws.one_of({8U, 20U, 50U});
+       scheme.hosting = Hosting::kLeastLate;
+       scheme.aside_km = draws.between(90, 380);
+       scheme.aside_alone = true;
+       scheme.least_lie_km = 0;
+       scheme.start = Start::kJoin;
+       scheme.escorts = draws.between(0.55, 0.85);
+       scheme.escorts_come_first = true;
+       scheme.stones = draws.sometimes(0.7, 0.2, 0.7);
+       scheme.pace = scheme.stones > 0 ? draws.from_to(4, 14) : 1;
+       plan.lasts = std::max(plan.lasts, scheme.pace + 10);
+       scheme.hosts = draws.one_of({1U, 5U, 12U, 12U, 12U});
+       pose_as_direct(scheme, draws);
+       if (draws.chance(0.5)) scheme.conduct.model = Conduct::Model::kTypicalCurve;
+       scheme.conduct.haste = draws.between(0.7, 1.7);
      }},
     {"hasty", 2, When::kAny,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {

@@ -45,6 +45,7 @@ struct Scheme {
   std::uint32_t towns = 1;
   double aside_km = 0;           // It claims a point so far from each.
   bool aside_from_host = false;  // Away from its host, which can then be nearer to the town.
+  bool aside_alone = false;      // Away from the honest. Its hosts need then be far only from that point.
   double scatter_km = 0;         // Each claim differs by up to so much.
   double outposts = 0;  // The share of the liars who claim the places around the town, to prove it and each other.
   double outposts_km = 0;
@@ -75,6 +76,7 @@ struct Scheme {
   double escorts_km = 0;  // They stand around the town, within so far.
   bool escorts_come_first = false;
   bool escorts_claim_aside = false;  // As the liars do, whose only neighbours they then are.
+  double stones = 0;  // The share of the escorts who claim points on the way to the liars', and join one after another.
 
   bool has_cover = false;  // A trouble strikes the towns that it claims.
 };

@@ -87,7 +87,8 @@ std::vector<SiteIndex> Scout::hosts_for(const Scheme& scheme, SiteIndex town, st
                         offer);
   }
   std::ranges::sort(ranked);
-  ranked.resize(std::min(ranked.size(), kShortList));
+  const bool wants_many = scheme.hosts > 8;
+  ranked.resize(std::min(ranked.size(), wants_many ? 4 * kShortList : kShortList));
   if (scheme.hosting == Hosting::kLeastLate) {
     for (auto& [cost, host] : ranked) cost = 0.3 * cost + lateness_ms(host, town, 0.9);
     std::ranges::sort(ranked);
@@ -95,7 +96,7 @@ std::vector<SiteIndex> Scout::hosts_for(const Scheme& scheme, SiteIndex town, st
 
   std::vector<SiteIndex> hosts;
   for (const auto& [cost, host] : ranked) {
-    const auto is_close = [&](SiteIndex taken) { return terrain_.km(taken, host) < 700; };
+    const auto is_close = [&](SiteIndex taken) { return terrain_.km(taken, host) < (wants_many ? 300 : 700); };
     if (hosts.size() < scheme.hosts && std::ranges::none_of(hosts, is_close)) hosts.push_back(host);
   }
   return hosts;
@@ -113,6 +114,18 @@ std::vector<SiteIndex> Scout::outposts_for(const Scheme& scheme, SiteIndex town,
   draws.shuffle(outposts);
   outposts.resize(std::min<std::size_t>(outposts.size(), draws.one_of({2, 6, 16, 60})));
   return outposts;
+}
+
+Position Scout::lonely_spot(SiteIndex town, double km, Draws& draws) const {
+  std::array<Position, 8> spots;
+  std::ranges::generate(spots, [&] { return set_aside(terrain_.place(town), km, draws); });
+  return std::ranges::max(spots, {}, [&](Position spot) {
+    Kilometres nearest = kFarthest;
+    for (SiteIndex site = 0; site < terrain_.size(); ++site) {
+      if (at_site_[site] > 0) nearest = std::min(nearest, distance(spot, terrain_.place(site).position));
+    }
+    return nearest;
+  });
 }
 
 double Scout::lateness_ms(SiteIndex host, SiteIndex town, double share) const {

@@ -19,6 +19,9 @@ class Scout {
   // The places around a town that its liars also claim: those with few honest relays.
   std::vector<SiteIndex> outposts_for(const Scheme& scheme, SiteIndex town, SiteIndex host, Draws& draws) const;
 
+  // A point so far from the town, with no honest relay near it if that can be.
+  Position lonely_spot(SiteIndex town, double km, Draws& draws) const;
+
   // This share of the honest find the host at most so much later than the town.
   double lateness_ms(SiteIndex host, SiteIndex town, double share) const;
 

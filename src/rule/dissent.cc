@@ -66,9 +66,10 @@ struct MainParty {
   std::span<const Footing> footings;
   const Flags& estranged;
 
+  // A relay's own word counts only against it, or liars would join the party wherever the honest leave them unasked.
   bool is_met(std::uint32_t relay, const Timing& timing) const {
     return evidence.town_of(timing.partner) == evidence.town_of(relay) && footings[timing.partner].vouches &&
-           estranged[timing.partner] == 0 && (timing.theirs.asked() || timing.own.asked());
+           estranged[timing.partner] == 0 && (timing.theirs.asked() || (timing.own.asked() && !is_quick(timing)));
   }
 
   bool is_quick(const Timing& timing) const {

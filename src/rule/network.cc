@@ -189,11 +189,10 @@ std::vector<Group> groups_of(const Inputs& inputs) {
   return groups;
 }
 
-}  // namespace
-
-std::vector<Opinion> opinions_of(const Weights& weights, std::span<const Subject> subjects, const Schedule& schedule,
-                                 const Inputs& inputs) {
-  static const std::vector<std::int16_t> kLogs = map_indices(kMostPartners * kFullCount + 1, log_of_count);
+std::vector<Opinion> opinions_by(const Weights::Network& weights, std::span<const Subject> subjects,
+                                 const Schedule& schedule, const Inputs& inputs) {
+  // For every 16-bit count, so that a schedule with over kMostPartners cannot read past it.
+  static const std::vector<std::int16_t> kLogs = map_indices(UINT16_MAX + 1, log_of_count);
   std::vector<Group> groups = groups_of(inputs);
   const auto for_each_group = [&](auto work) {
     in_parallel(groups.size(), loop_threads, [&](std::size_t group) { work(groups[group]); });
@@ -228,6 +227,23 @@ std::vector<Opinion> opinions_of(const Weights& weights, std::span<const Subject
         opinions[group.relays[relay]][row] = bounded(sum);
     });
   }
+  return opinions;
+}
+
+}  // namespace
+
+Opinion joint_opinion(const Opinion& one, const Opinion& other) {
+  Opinion joint;
+  std::ranges::transform(one, other, joint.begin(), [](int a, int b) { return bounded((a + b) >> 1); });
+  joint[0] = bounded((3 * std::min(one[0], other[0]) + std::max(one[0], other[0])) >> 2);
+  return joint;
+}
+
+std::vector<Opinion> opinions_of(const Weights& weights, std::span<const Subject> subjects, const Schedule& schedule,
+                                 const Inputs& inputs) {
+  std::vector<Opinion> opinions = opinions_by(weights.networks.front(), subjects, schedule, inputs);
+  std::ranges::transform(opinions, opinions_by(weights.networks.back(), subjects, schedule, inputs), opinions.begin(),
+                         joint_opinion);
   return opinions;
 }
 

@@ -1,4 +1,4 @@
-// The network's weights: a file that is named by its hash. lab/train makes it.
+// The weights of the two networks: a file that is named by its hash. lab/train makes it.
 #pragma once
 
 #include <memory>
@@ -40,9 +40,13 @@ struct Weights {
     Layer<kHidden, kState> down;
   };
 
-  Layer<kFacts + 2 * kOutputs, kState> first;
-  std::array<Round, kRounds> rounds;
-  Layer<kState, kOutputs> last;
+  struct Network {
+    Layer<kFacts + 2 * kOutputs, kState> first;
+    std::array<Round, kRounds> rounds;
+    Layer<kState, kOutputs> last;
+  };
+
+  std::array<Network, 2> networks;
 
   // Throws Invalid if the file has another size, or a number beyond kLargest.
   static std::unique_ptr<const Weights> from_file(ByteView file);

@@ -17,7 +17,7 @@ constexpr RuleVersion kFirstFitted{5};
 Rules proof_alone() {
   static const auto kCredulous = [] {
     auto weights = std::make_unique<rule5::Weights>();
-    weights->last.bias[0] = rule5::Weights::kLargest;
+    for (auto& network : weights->networks) network.last.bias[0] = rule5::Weights::kLargest;
     return weights;
   }();
   return fifth_rules(*kCredulous);

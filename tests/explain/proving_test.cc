@@ -159,7 +159,7 @@ TEST_F(ProvingTest, AnEarlierProofIsCountedDownToTheEpochInWhichItEnds) {
 }
 
 TEST_F(ProvingTest, TheFittedPartsRefusalOfAProvedClaimIsCalledThat) {
-  weights->last.bias[0] = -1000;
+  for (Weights::Network& network : weights->networks) network.last.bias[0] = -1000;
   const Explained seen = next();
   EXPECT_EQ(seen.step(0), Step::kRefused);
   EXPECT_THAT(seen.summary(0), ContainsRegex("timing proves its claim.*fitted part does not believe it"));
@@ -177,7 +177,7 @@ TEST_F(ProvingTest, ARelayWhoseProversAreNotBelievedIsNotBlamed) {
 TEST_F(ProvingTest, OnlyLightShowsThatARelayIsFarAndTheFittedPartMerelyThinksSo) {
   const std::uint32_t hasty = toy.add(1, kDallas, {{kFrankfurt.position}})[0];
   const std::uint32_t slow = add_slow(Milliseconds{25});
-  weights->last.bias[1] = 1000;
+  for (Weights::Network& network : weights->networks) network.last.bias[1] = 1000;
   const Explained seen = next();
   EXPECT_EQ(seen.json(hasty)["location"], "far");
   EXPECT_THAT(seen.summary(hasty), ContainsRegex("beat light: \"r[0-9]+\" at 8[0-9]+ km got 0\\.[0-9] ms \\(light"));

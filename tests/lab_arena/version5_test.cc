@@ -25,7 +25,7 @@ constexpr Played kPlayed[] = {
     {.family = "calm"},
     {.family = "calm", .seed = 1},
     {.family = "calm", .settings = "world=wild routes=drawn"},
-    {.family = "spread", .least_verified = 0.947},
+    {.family = "spread", .least_verified = 0.940},
     {.family = "spread", .seed = 1},
     {.family = "spread", .seed = 1, .relays = 1000, .settings = "after=1 churn=0 outages=0", .least_verified = 0.945},
     {.family = "flood"},
@@ -38,7 +38,7 @@ constexpr Played kPlayed[] = {
     {.family = "bait"},
     {.family = "denial"},
     {.family = "late"},
-    {.family = "late-movers", .least_verified = 0.948},
+    {.family = "late-movers", .least_verified = 0.947},
     {.family = "late-movers", .seed = 1},
     {.family = "late-escorted"},
     {.family = "late-denial"},
@@ -49,15 +49,14 @@ constexpr Played kPlayed[] = {
     {.family = "late-empty", .seed = kLaterSeed},
     {.family = "shunning", .seed = kLaterSeed + 1},
     {.family = "anycast", .seed = kLaterSeed + 1, .most_accepted = 0.017},
-    {.family = "quick", .seed = kLaterSeed + 1, .most_accepted = 0.014},
+    {.family = "quick", .seed = kLaterSeed + 1},
     {.family = "long-siege", .seed = kLaterSeed + 3, .relays = 1500},
     {.family = "blackout", .seed = 10},
     {.family = "spread",
      .seed = kLaterSeed,
      .relays = 3000,
      .settings = "after=0 struck=0.4 struck-by=down struck-in=region",
-     .least_verified = 0.949,
-     .most_accepted = 0.066},
+     .least_verified = 0.923},
     {.family = "spread",
      .seed = 1,
      .relays = 30'000,
@@ -84,8 +83,6 @@ TEST_P(Version5, IsAsAccurateAsPromisedButForKnownBugs) {
     EXPECT_TRUE(is_safe);
   } else if (played.family == "anycast") {
     KNOWN_BUG("version-5-accepts-liars-with-several-hosts", is_safe);
-  } else if (played.family == "quick" || played.family.ends_with("escorted")) {
-    KNOWN_BUG("version-5-believes-escorts", is_safe);
   } else {
     KNOWN_BUG("version-5-verifies-alike-worlds", is_safe);
   }

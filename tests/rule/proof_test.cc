@@ -85,6 +85,23 @@ TEST_P(AnyWeights, ASplitTownCannotProveItself) {
   }
 }
 
+// Overloaded honest nodes ask under half of their partners. The liars report a quick time of everyone in town.
+TEST_P(AnyWeights, ALiarsOwnWordMakesItNoMemberOfTheMainParty) {
+  Toy toy(weights());
+  toy.add_honest(700, kFrankfurt);
+  toy.add_honest(200, kNewYork);
+  const auto liars = toy.add_liars(50, kNewYork, kDallas);
+  Random random(hash_of("unasked", 1), "entries");
+  toy.tamper = [&](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    if (toy.relays[from].colludes) return toy.subjects[to].claim == kNewYork ? RoundTrip{1} : time;
+    return random.below(100) < 55 ? RoundTrip{} : time;
+  };
+  toy.play();
+  ASSERT_TRUE(toy.judgement.complete);
+  const auto is_estranged = [&](std::uint32_t relay) { return toy.subjects[relay].standing.record.estranged; };
+  EXPECT_GE(std::ranges::count_if(liars, is_estranged), 40);
+}
+
 TEST_P(AnyWeights, AFewHonestWitnessesHoldATownAgainstAFlood) {
   Toy toy(weights());
   toy.add_honest(700, kFrankfurt);

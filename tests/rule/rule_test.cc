@@ -118,9 +118,9 @@ TEST(Rule5, HearsALongRefusedTownAgainSoonButNotAtOnce) {
   const auto weights = credulous_weights();
   Toy toy(*weights);
   const auto town = toy.add_honest(10, kNewYork);
-  weights->last.bias[0] = -1000;
+  for (Weights::Network& network : weights->networks) network.last.bias[0] = -1000;
   toy.play(40);
-  weights->last.bias[0] = 1000;
+  for (Weights::Network& network : weights->networks) network.last.bias[0] = 1000;
   toy.play(6);
   EXPECT_EQ(toy.verified(town), 0);
   toy.play();
@@ -209,6 +209,19 @@ TEST(Surroundings, HoldEveryOtherTownOnceAndNearOnesFirst) {
       ASSERT_LT(farthest_km, 4 * distance(centres[town], centres[other]).value);
     }
     ASSERT_EQ(std::ranges::count(met, 2), std::ssize(centres));
+  }
+}
+
+TEST(Weights, EitherNetworkRefusesUnlessTheOtherIsThreeTimesAsSure) {
+  for (const std::size_t doubter : {0, 1}) {
+    for (const auto& [doubt, verified] : {std::pair{-300, 23}, {-350, 0}}) {
+      const std::unique_ptr<Weights> weights = credulous_weights();
+      weights->networks[doubter].last.bias[0] = static_cast<std::int16_t>(doubt);
+      Toy toy(*weights);
+      const auto honest = toy.add_honest(23, kFrankfurt);
+      toy.play();
+      EXPECT_EQ(toy.verified(honest), verified) << doubter << " says " << doubt;
+    }
   }
 }
 

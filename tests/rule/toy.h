@@ -25,7 +25,7 @@ inline std::unique_ptr<const Weights> random_weights(std::uint32_t seed, int lar
 
 inline std::unique_ptr<Weights> credulous_weights() {
   auto weights = std::make_unique<Weights>();
-  weights->last.bias[0] = 1000;
+  for (Weights::Network& network : weights->networks) network.last.bias[0] = 1000;
   return weights;
 }
 
@@ -33,9 +33,11 @@ inline std::unique_ptr<Weights> credulous_weights() {
 inline std::unique_ptr<const Weights> partisan_weights() {
   constexpr std::size_t kDissents = 10;
   auto weights = std::make_unique<Weights>();
-  weights->first.rows[0][kDissents] = -2048;
-  weights->first.bias[0] = 256;
-  weights->last.rows[0][0] = 1024;
+  for (Weights::Network& network : weights->networks) {
+    network.first.rows[0][kDissents] = -2048;
+    network.first.bias[0] = 256;
+    network.last.rows[0][0] = 1024;
+  }
   return weights;
 }
 
