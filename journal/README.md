@@ -125,6 +125,7 @@ Each describes the code of its day.
 - [where-the-time-goes](where-the-time-goes.md): The wait for a verdict on separate machines, phase by phase, and what to speed up next.
 - [where-the-time-goes-again](where-the-time-goes-again.md): The same table after serving on the seal, beside release 0.4.0, and with real queues.
 - [scale](scale.md): Each target of scale beside its runs, and what stands in its way.
+- [last-timing](last-timing.md): Each target of scale, its three runs beside release 0.4.0, and what stands before its floor.
 - [earlier-figures](earlier-figures.md): Every figure of speed and size from while version 5 was being built.
 - [node-memory](node-memory.md): What fills a large node's memory, explanations from the judging's notes, and a new node's download.
 - [large-node](large-node.md): A node's CPU, memory, disk and start at 30,000 relays and more.

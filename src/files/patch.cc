@@ -7,14 +7,16 @@
 
 namespace driftway {
 
-Bytes make_patch(ByteView value, ByteView base) {
+Bytes make_patch(ByteView value, ByteView base, PatchSearch search) {
+  const bool is_quick = search == PatchSearch::kQuick;
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> packer(ZSTD_createCCtx(), ZSTD_freeCCtx);
   const int window = std::max(static_cast<int>(std::bit_width(value.size() + base.size())), 20);
   for (const auto& [parameter, setting] : {std::pair(ZSTD_c_windowLog, window),
+                                           {ZSTD_c_compressionLevel, is_quick ? 1 : ZSTD_CLEVEL_DEFAULT},
                                            {ZSTD_c_enableLongDistanceMatching, 1},
                                            {ZSTD_c_ldmMinMatch, 32},
                                            {ZSTD_c_ldmHashLog, window - 5},
-                                           {ZSTD_c_ldmHashRateLog, 4},
+                                           {ZSTD_c_ldmHashRateLog, is_quick ? 5 : 4},
                                            {ZSTD_c_checksumFlag, 1}}) {
     ZSTD_CCtx_setParameter(packer.get(), parameter, setting);
   }

@@ -75,7 +75,7 @@ Bytes unpack_value(const Key& key, ByteView stored, std::uint8_t format) {
 Bytes pack_difference(const Key& key, ByteView value, Epoch base_epoch, ByteView base) {
   Writer payload;
   payload.put(base_epoch);
-  payload.raw(make_patch(value, base));
+  payload.raw(make_patch(value, base, key.table == Table::kState ? PatchSearch::kQuick : PatchSearch::kThorough));
   return packed(key, Form::kDifference, payload.take());
 }
 
