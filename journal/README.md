@@ -12,6 +12,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [rule-5](rule-5.md): A proof by timing admits, and a fitted network may only refuse.
 - [rule-5-refit](rule-5-refit.md): Disputes, outages and hamlets move into the proof, and the network is fitted behind it.
 - [rule-5-doubt](rule-5-doubt.md): Doubt only a party that shows no machine nearby, and what two new fits gave.
+- [rule-5-two-fits](rule-5-two-fits.md): Judge by two networks, tighten one without letting it trust anybody new, and take no relay's own word.
 - [rule-5-worlds](rule-5-worlds.md): Train version 5 on a second, far wider generator, and what the first fits learned from its gaps.
 - [faster-judging](faster-judging.md): What each change to the judging gains, and what is left.
 - [rule-5-scenarios](rule-5-scenarios.md): Version 4's closed attacks and open bugs, played against version 5.
