@@ -158,7 +158,9 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
     }
     const Items& items = kept.emplace_back(std::get<Items>(std::move(record)));
     for (const Part& part : items.parts) epochs_[epoch].items_synced[honest.host].add(items.topic, part);
-    if (items.topic.kind == Kind::kReport) last_attended_[honest.host] = epoch;
+    if (items.topic.kind == Kind::kReport && honest.started_at < reference_[epoch].closes_at()) {
+      last_attended_[honest.host] = epoch;
+    }
   }
   note_tickets(honest, writes);
   for (const Items& items : kept) {

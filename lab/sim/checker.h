@@ -80,7 +80,7 @@ class Checker {
   std::map<PublicKey, Amnesia> amnesia_;
   std::map<Host, std::vector<PublicKey>> free_keys_;
   std::map<Host, TicketsOfAHost> tickets_;
-  std::map<Host, Epoch> last_attended_;  // Of which it has synced a report.
+  std::map<Host, Epoch> last_attended_;  // Of which it has synced a report, having run since before the close.
   std::set<Ticket> every_ticket_;
 };
 

@@ -62,7 +62,7 @@ class RestartTrial {
   void restore_a_disk();
   void calm_down();
   void demand_a_verdict();
-  void demand_orphans_everywhere();
+  void demand_orphans_everywhere(Epoch healed_in);
   Machine& any_endorser();  // Or any node, if there is none.
   void bring_the_committee_back();
   Machine& any_node() { return *honest_[dice_.below(honest_.size())]; }
@@ -236,16 +236,17 @@ void RestartTrial::demand_a_verdict() {
   ++timeline_.counts["seen: the log went on without a further command"];
 }
 
-void RestartTrial::demand_orphans_everywhere() {
+void RestartTrial::demand_orphans_everywhere(Epoch healed_in) {
   const Gaps gaps = Gaps::of(honest_.front()->disk);
   for (Epoch epoch; epoch < reference_.open_epoch(); epoch = epoch + 1) {
     const auto holds = [&](const Machine* node) { return node->disk.has(Table::kOpenings, epoch); };
     if (gaps.that_skips(epoch) == nullptr || std::ranges::none_of(honest_, holds)) continue;
-    // A node without relays is no keeper. It drops an old epoch once enough keepers hold that, and keeps the seal.
+    // A node without relays is no keeper. It fetches an orphan that is recent, and later drops all but the seal.
     const auto has_done_its_part = [&](const Machine* node) {
       const NodeSettings& settings = node->installation.settings;
-      return holds(node) || (settings.relays.empty() && node->disk.has(Table::kSeal, epoch) &&
-                             epoch < gaps.back_from(node->head().epoch, settings.recent_epochs));
+      const auto is_old_in = [&](Epoch open) { return epoch < gaps.back_from(open, settings.recent_epochs); };
+      return holds(node) || (settings.relays.empty() && is_old_in(node->head().epoch) &&
+                             (node->disk.has(Table::kSeal, epoch) || is_old_in(healed_in + 1)));
     };
     for (int waited = 0; !std::ranges::all_of(honest_, has_done_its_part); ++waited) {
       demand(waited < kEpochsToSpreadAnOrphan, "Saved: some keepers still lack the orphan of epoch {}", epoch.value);
@@ -281,12 +282,13 @@ void RestartTrial::play(bool has_turmoil) {
   faults_.heal();
   adversary_.pledges_for_all = true;
   for (Machine* node : victims_) node->start();
+  const Epoch healed_in = reference_.open_epoch();
   demand_recovery(simulation_);
   for (const Machine* node : honest_) {
     demand(Gaps::of(node->disk).newest_start() == reference_.newest_restart(), "Restart: node {} has missed one",
            node->host);
   }
-  demand_orphans_everywhere();
+  demand_orphans_everywhere(healed_in);
   senders_.ask_again();
   reference_.check_recompute(any_node());
 }

@@ -266,6 +266,35 @@ TEST(Tickets, StayWithANodeWithAnOutsideProberThatIsOffOverTheClose) {
   EXPECT_FALSE(node.holds_any_back());
 }
 
+// An image whose original has reported, and then stopped, would see just the same.
+TEST(Tickets, AreSuspendedByAnOutsideReportThoughTheNodeStartsInTimeToList) {
+  Scene scene({.honest_nodes = 6, .honest_relays = 18, .term_epochs = 20});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{5});
+  const std::vector<Machine*> nodes = scene.simulation.honest_machines();
+  const auto with_one_seat = std::ranges::find(nodes, 1, [](const Machine* each) { return each->view().seats.size(); });
+  ASSERT_NE(with_one_seat, nodes.end());
+  Machine& node = **with_one_seat;
+  node.kill();
+  const Context& context = *scene.record({2}).context;
+  for (const HostedRelay& hosted : node.installation.settings.relays) {
+    const RelayIndex relay = context.relay_with(hosted.key.public_key()).value();
+    const std::vector round_trips(context.schedule.partners_of(relay).size(), RoundTrip::of(Milliseconds{9}));
+    scene.node((node.host + 1) % 6)
+        .submit(
+            encode(Signed<Report>::by(hosted.key, context.scope(Purpose::kReport), {{2}, relay, {1}, round_trips})));
+  }
+  scene.run_to_close(Seconds{-1});
+  for (Machine* other : nodes) {
+    if (other != &node) scene.faults.slow_disk(*other, Seconds{5}, Seconds{30});
+  }
+  scene.run_to_close(Seconds{2});
+  node.start();
+  scene.run_epochs(1);
+  ASSERT_FALSE(scene.simulation.checker.inbox(node.host, {2}).empty());
+  EXPECT_TRUE(node.holds_any_back());
+}
+
 TEST(Tickets, StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts) {
   for (const std::uint32_t starts_in : {3, 4, 5}) {
     for (const bool is_clone : {false, true}) {
