@@ -9,4 +9,5 @@ Status: open
   The same happens without a partition if those disks endorse a record and are then lost. So a mend must give up the restart at 60%, or the promise that a restored disk or a second machine is harmless.
   That covers a loss of 45% or more. The five points below it are the margin for an electorate in which colluders have up to 20%.
 - **Tried.** Letting new disks pledge sooner forks the model: `NEW_TICKET_PLEDGES` and `ANY_STORE_PLEDGES`.
+- **In the sweep,** `simulate --seats 4 --seeds 100118` ends so, with two of four relays. The checker counts that as a pause only if faults took the tickets of over 40% before they had pledged.
 - **Tests.** `LostDisksWithoutSeats.OfHalfTheRelaysInOneEpochStopNothing` is expected to fail. `LostTickets.OfHalfTheRelaysMayStillRestartTheLogElsewhereWithTheColluders` is the other world.

@@ -194,6 +194,24 @@ bool Checker::has_lost_vote(const PublicKey& key, const std::deque<Machine>& eve
   return is_lost;
 }
 
+bool Checker::has_lost_the_pledges(const Bitmap& pledged, const std::deque<Machine>& everyone) {
+  const Context& context = *reference_.open().context;
+  if (!context.takes_attendance() || context.epoch() == Epoch{0} || !reference_.has(context.epoch() - 1)) return false;
+  const Context& last = *reference_[context.epoch() - 1].context;
+  const State& state = (last.takes_attendance() ? last : context).state;
+  const std::size_t lost =
+      std::ranges::count_if((context.electorate.former - pledged).members(), [&](std::uint32_t place) {
+        const PublicKey& key = context.electorate.keys[place];
+        const std::map<PublicKey, Ticket> named = named_tickets(state, {key});
+        const auto hosts = [&](const Machine& machine) { return machine.is_honest() && machine.hosts(key); };
+        const auto has_it = [&](const Machine& machine) {
+          return hosts(machine) && holds_ticket(machine, key, named.at(key));
+        };
+        return !named.empty() && std::ranges::any_of(everyone, hosts) && std::ranges::none_of(everyone, has_it);
+      });
+  return 5 * lost > 2 * context.electorate.former.count();
+}
+
 bool Checker::holds_ticket(const Machine& machine, const PublicKey& key, Ticket named) {
   const TicketsOfAHost& tickets = tickets_[machine.host];
   if (named != kBlankTicket) return tickets.drawn.contains(named);

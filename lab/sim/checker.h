@@ -33,6 +33,8 @@ class Checker {
   std::vector<Part> inbox(Host member, Epoch epoch) const;  // The reports that it held at its cutoff.
   // In the open epoch, by a fault, and whatever the nodes believe.
   bool has_lost_vote(const PublicKey& key, const std::deque<Machine>& everyone);
+  // Whether over 40% of those who must pledge for it have likewise lost their tickets, and are not among `pledged`.
+  bool has_lost_the_pledges(const Bitmap& pledged, const std::deque<Machine>& everyone);
 
  private:
   struct Signatures {

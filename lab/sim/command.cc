@@ -41,7 +41,7 @@ void run(const Sweep& sweep) {
       const std::scoped_lock lock(output);
       ++totals["seeds"];
       for (const auto& [name, count] : result.counts) totals[name] += count;
-      if (result.is_paused) fmt::print("seed {} ends paused: over f seats have lost their votes\n", seed);
+      if (result.is_paused) fmt::print("seed {} ends paused: too many keys have lost their tickets\n", seed);
       if (!result.violation && !sweep.always_trace) continue;
       failures += result.violation ? 1 : 0;
       fmt::print("{}seed {}: {}\n  {}\n", result.trace, seed, result.violation.value_or("every promise held"),

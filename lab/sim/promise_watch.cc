@@ -93,7 +93,7 @@ bool PromiseWatch::could_be_quorum(Epoch epoch, const Bitmap& endorsers) const {
 
 bool PromiseWatch::could_pass_gate(Epoch epoch) const {
   const Context& context = *reference_[epoch].context;
-  Bitmap places = pledges_.contains(epoch) ? pledges_.at(epoch) : Bitmap{};
+  Bitmap places = pledges_for(epoch);
   if (records_.contains(context.state.previous_block)) return could_be_quorum(epoch, places);
   const Context& last = *reference_[epoch - 1].context;
   const std::vector<PublicKey>& keys = context.electorate.keys;

@@ -24,6 +24,7 @@ class PromiseWatch {
   void on_send(const Machine& honest, const Bytes& message);
 
   const std::map<Digest, Endorsed>& records() const { return records_; }  // All that an honest node has endorsed.
+  Bitmap pledges_for(Epoch epoch) const { return pledges_.contains(epoch) ? pledges_.at(epoch) : Bitmap{}; }
 
  private:
   Bitmap honest_pledges_in(const Items& items) const;

@@ -61,7 +61,10 @@ bool Simulation::progresses_until(const std::function<bool()>& holds, Time at_mo
     return checker.has_lost_vote(key, machines) &&
            std::ranges::any_of(honest, [&](const Machine* machine) { return machine->holds_back(key); });
   });
-  if (!are_too_many_without_tickets(seats, context)) return false;
+  if (!are_too_many_without_tickets(seats, context) &&
+      !checker.has_lost_the_pledges(promises.pledges_for(context.epoch()), machines)) {
+    return false;
+  }
   for (const Machine* machine : honest) {
     if (!machine->is_running() || machine->view().seats.empty()) continue;
     demand(machine->view().waits_because.contains("restart"),

@@ -13,7 +13,7 @@ namespace driftway::sim {
 inline constexpr Seconds kTimeToHeal{120};
 inline constexpr Seconds kMoreThanSkew{5};
 
-// So many seats lack their tickets that only a restart may go on, and every node says so.
+// So many seats or regulars lack their tickets that the log must wait, and every member says so.
 struct Paused : std::exception {};
 
 class Simulation final : private Surroundings {

@@ -82,6 +82,16 @@ TEST_P(LostDisksWithoutSeats, OfTwoFifthsInEveryEpochStopNothing) {
   EXPECT_TRUE(scene.last_sealed().statement->complete);
 }
 
+TEST_P(LostDisksWithoutSeats, OfTwoEpochsDoNotAddUpThoughEveryNodeThenLosesPower) {
+  lose_in_this_epoch(0, 5);
+  scene.run_to_close(Seconds{-160});
+  for (Machine* node : std::span(others).subspan(5, 5)) empty_disk(scene, node->host);
+  scene.simulation.run_for(Seconds{10});
+  scene.faults.cut_all_power(Seconds{5});
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.open_epoch(), Epoch{4});
+}
+
 // The block has their new tickets, so the old disks can no longer vote. They still speak for the epoch before.
 TEST_P(LostDisksWithoutSeats, OfHalfTheRelaysPauseTheLogOnlyUntilTheOldOnesReturn) {
   scene.run_to_close(Seconds{-100});
@@ -117,6 +127,7 @@ TEST_P(LostDisksWithoutSeats, OfHalfTheRelaysInOneEpochStopNothing) {
     EXPECT_GT(scene.open_epoch(), Epoch{2});
   } else {
     KNOWN_BUG("lost-disks-without-seats-stop-the-log", scene.open_epoch() > Epoch{2});
+    EXPECT_THROW(scene.run_epochs(1), Paused);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/common/items.h"
 #include "protocol/epoch/list.h"
+#include "protocol/epoch/topics.h"
 
 namespace driftway {
 namespace {
@@ -295,6 +296,15 @@ std::vector<LinkId> OpenEpoch::sources_of_the_decision() {
   return links;
 }
 
+// They stand in for disks that may be lost later in the epoch, and so must outlast a power cut of every node.
+void OpenEpoch::keep_early_pledges() {
+  if (has_kept_early_pledges_ || stage_ != Stage::kOpen || !roles_.is_member() || pool_.held(kPledges).empty()) return;
+  has_kept_early_pledges_ = outbox_.due(cutoff_.opened_at() + outbox_.timeouts.heartbeat);
+  if (!has_kept_early_pledges_) return;
+  journal_.keep(kPledges, pool_.copy(kPledges, pool_.held(kPledges)));
+  outbox_.commit(Urgency::kSoon);
+}
+
 void OpenEpoch::advance_until_decided() {
   const Epoch epoch = context_->epoch();
   if (!finalization_) finalization_ = voter_.finalization();
@@ -320,6 +330,7 @@ void OpenEpoch::advance_until_decided() {
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
   reporter_.advance(local_.caught_up_at && local_.caught_up_in < epoch);
   promises_.advance(stage_ == Stage::kClosed);
+  keep_early_pledges();
   dealer_.advance(stage_ == Stage::kClosed, gossip_.dealings_on_their_way());
   const Bitmap unlisted = guard_.acting_seats() - pool_.held({Kind::kList});
   if (stage_ == Stage::kClosed && !unlisted.empty() && promises_.passes_gate() && cutoff_.is_confirmed() &&

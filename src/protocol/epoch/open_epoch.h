@@ -49,6 +49,7 @@ class OpenEpoch {
   void on_items(LinkId link, const Items& items);
   void on_expanded(const std::vector<Part>& lists);
   void offer_listed_reports(LinkId link, const Part& list);
+  void keep_early_pledges();
   bool may_push_blocks(LinkId link) const;
   void dispatch_arrivals();
   std::vector<LinkId> sources_of_the_decision();
@@ -90,6 +91,7 @@ class OpenEpoch {
 
   Stage stage_ = Stage::kOpen;
   bool changes_requested_ = false;
+  bool has_kept_early_pledges_ = false;
   std::optional<SteadyTime> heard_of_decision_at_;
   std::optional<SteadyTime> next_epoch_at_;
   std::optional<CertifiedVote> finalization_;
