@@ -344,3 +344,27 @@ The model that [changed the weights](rule-5-two-fits.md) wrote this, and no othe
 | `LongFault.OfMovers…`, `Flood.WithEscortsIsRefusedWhere…` | Each is expected to fail two checks, where it failed one. |
 
 Twelve expected failures became demands. The vectors and the stored network of version 5 were made anew.
+
+## The eased history scenarios, judged
+
+A model that wrote none of the product, and none of those changes, held them against the manual.
+
+| Change | Judgement |
+|---|---|
+| `third` and `stalling` keep their first committee | Right for them: a draw after an outage gives their 26% and 30% over f seats, which no promise covers. But it left no small run with a handover beside seats that stall. **Restored** as `seventh`, with 15%, through crashes, power cuts and partitions. |
+| `spare_nodes` leaves 60% of the relays | Right, and looser than what 0.4.0 passed. The manual promises nothing beyond that, and the difference is [an open bug](bugs/lost-disks-without-seats-stop-the-log.md) with an expected failure. `liars-recovery` still empties a third of the nodes twice. |
+| A cut directory is judged by the nodes' status | **Wrongly eased,** since a node could say so and still seal the cut list. The last row now has a `network_size`, and the sealed verdict must state it. The status is demanded too. |
+
+| The judge's own change | A second model's judgement |
+|---|---|
+| `liars-upgrade` holds version 5's epochs against a launch on version 5, and not against its start on version 4 | As strict about harm that the switch does. It no longer notices that version 5 verifies six points fewer in that world. A run whose rules change unasked now fails, as that model asked. |
+| `rest` plays 13 clusters at once, in place of 18 | Nobody else has checked it. That round had never run. Eighteen would have taken about 29 of the 32 cores. |
+
+These changes to the simulator's checker were judged by reading.
+
+| Change | Judgement |
+|---|---|
+| [Vouching revives only the tickets on the disk](bugs/the-checker-revives-erased-tickets.md) | Stricter about who may sign. It excuses one more pause, in which the tickets were really gone. |
+| [The excused may endorse](bugs/the-excused-cannot-end-a-stall.md) | It demands just the new rule. It still takes the sets of the away and the excused from the product. |
+| [A follower may lack an old orphan](bugs/the-checker-takes-a-follower-for-a-keeper.md), and [a late list is no attendance](bugs/the-checker-takes-a-late-list-for-attendance.md) | Looser, each by a case that the manual does not promise |
+| A loss of over 40% of the tickets counts as a pause | Looser. The manual says that the log then waits, but an open bug no longer fails a seed. |

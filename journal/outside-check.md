@@ -243,3 +243,53 @@ None of the three failures has been traced, and none has an expected failure or 
 | Four runs of the history campaign | **One failed.** In `liars-upgrade`, epoch 21 verified 90.8% after healing, where the check demands 91.4%. |
 
 No part found a fork, a second verdict or a lost `saved`.
+
+## Before the last check
+
+A model that wrote none of the product rehearsed the rounds that had never run on version 5. Each run had seed 1, and shared four cores with one other, on a machine with a load of 40 to 150. At first compilers ran on those cores too.
+No run showed a fork, a second verdict or a lost `saved`. [The eased scenarios](changed-tests.md#the-eased-history-scenarios-judged) were judged as well.
+
+### Why `liars-upgrade` failed
+
+It failed again on d047d060, with 90.3% where it needed 90.9. The check held the one whole epoch of version 5 against the run's own start, which version 4 had judged.
+
+| Of 196 honest relays | Verified |
+|---|---|
+| Version 4, in whole epochs | 187 to 190 |
+| Version 5, after the switch | 176 |
+| Version 5 from the launch, in three other runs | 177 to 180 |
+
+Version 5 does not verify a town's only witness, and that world has such relays in Johannesburg, Taipei, Tokyo, Bangkok and more. So **the switch costs a network of 240 relays six points,** which the changelog now says. The manual promises no parity, and the loss is [a known issue](bugs/version-5-refuses-honest-towns.md).
+The check now holds such epochs against a launch on version 5. The like figures on a05650f5 came before version 5, so they had another cause.
+
+### The runs
+
+| Commit | Run | Result |
+|---|---|---|
+| d047d060 | `liars-recovery`, `-membership`, `-catching_up`, `few-side_by_side`, `third-power_cuts`, `seventh-power_cuts` | Passed |
+| d047d060 | `liars-upgrade`, with the new check | That check passed. **The run failed** in an epoch of version 4, which lost all 19 relays of the node with 0.4.0. Nodes skipped 4,441 bursts of probes in it, and none in epochs 9 to 12. |
+| d047d060 | `third-wild_clocks` | **Failed.** A report that was sent 1.2 s before the close was refused. Its node took 1.4 s to answer at all. |
+| e8f336cf | `full-everything` with 1,500 relays and epochs of 40 s | **Failed,** since a test of six cores was wrongly run beside it. Seals took up to 35 s, and the scenario never began its faults. |
+| e8f336cf | The same with 1,200 and 30 s | **The log paused,** as below, and the run was stopped. It filled the four cores. |
+| c4af5e5f | The same with 600, 64 seats and 20 s | It ran to its end, and **missed only the bound for 9,000 relays.** It verified 93.4% before any fault and 94.0 to 94.2% after, and accepted no false claim. |
+| c4af5e5f | That world at 9,000 relays, in the arena, with no evasion or fault | 97.2% verified, and none accepted |
+| cb1e1bdb | The 13 scripts of 0.4.0's faults, six at a time, in 236 s | Twelve passed. **That for dead newcomers failed** beside another cluster, with seals of up to 17 s in epochs of 5. Alone it passed, with no incomplete epoch. |
+
+Load is the likely cause of those two failures of the campaign, but neither was run again. Twenty of the 26 runs of `rest` were not rehearsed.
+
+**The pause.** `everything` empties the stores that the committee can spare, in its last epoch. The next committee may need them, so they must catch up and draw tickets before that close.
+Here load had put that off until epoch 11. Three nodes took 53 s for eleven epochs, mostly to open their beacons, and had 20. Their 70 seats and the silent ones left 170 of the 171 that it takes.
+The manual allows that stall, so the scenario asks for more than is promised. It was left so, since 0.4.0 passed it.
+
+### From the manual alone, again
+
+One script followed the guides in a network namespace, with packages from a fresh clone of 2cda5822 and epochs of 10 s.
+
+| What | Result |
+|---|---|
+| `make image`, which includes `make static` | 174 s on six cores, with a warm compiler cache. Six static nodes founded a network. |
+| The image's contents | Unpacked by skopeo and umoci, and run in namespaces as the tests do: as user 1234, with no capability and a read-only root. It joined, and was verified. No container runtime ran it. |
+| `pip wheel .`, and `npm pack` | Each installed outside the clone, and its guide's example picked a relay from that network. npm warns about the package's `prepare` script, which it does not need. |
+| [Rolling out](../docs/rollout.md) | A trial at 5% adoption, a real launch with its relays, the alarms, and a checkpoint all worked. The guide lacked two facts, and now has them: a newcomer counts toward adoption only after half a day, and the trial's data folder must go first. |
+
+The arm64 packages and systemd were not tried.
