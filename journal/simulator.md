@@ -271,3 +271,17 @@ The referee does not count the lists for enrolments, evictions or lateness.
 
 Of seeds 1 to 540, 17 ended paused, and each was traced. None has colluders. In all of them the faults had emptied or restored the disks of over f seats, or moved their keys, before the paused epoch could be sealed. That is [a known issue](bugs/lost-tickets-pause-small-networks.md).
 In 18 other seeds the switch to version 4 gave colluders of over 15% more than f seats. They kept every promise up to there, and when they were played again without it.
+
+## The first long sweeps of version 5
+
+They ran on builds between d047d060 and 546b101c, while the faults that they found were being mended. So no row ran whole on the last code.
+
+| Options | Seeds | Failed | Ended paused |
+|---|---|---|---|
+| None | 100000 to about 100946 | [100299](bugs/the-checker-revives-erased-tickets.md) and [100588](bugs/the-checker-takes-a-late-list-for-attendance.md), by the checker's errors | 41 or more |
+| `--restarts` | 100000 to 100499 | [Six, since the excused could not endorse](bugs/the-excused-cannot-end-a-stall.md). [Two by the checker's error](bugs/the-checker-takes-a-follower-for-a-keeper.md). | 0 |
+| `--seats 4` | 100000 to 100499 | [100149 and 100366](bugs/a-power-cut-loses-early-pledges.md), and [100118](bugs/lost-disks-without-seats-stop-the-log.md), which now counts as a pause | 14 |
+| `--hourly` | 100000 to 100011 | None | 2 |
+
+Each failed seed now passes, or ends paused. Three of the checker's four corrections make it looser, each by a case that the manual does not promise, and a second model read them all.
+The 349 last commands of the restarts each brought a complete verdict within 1.75 epochs. `spec/check --deep` passed, and its runs with excused relays passed again once that rule had changed.
