@@ -18,6 +18,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [rule-5-scenarios](rule-5-scenarios.md): Version 4's closed attacks and open bugs, played against version 5.
 - [rule-5-attacked](rule-5-attacked.md): Attacks by one who had read its code and weights, and what still gets in.
 - [rule-5-attacked-again](rule-5-attacked-again.md): Stepping stones, liars with several hosts, and honest worlds from another generator.
+- [rule-5-steered](rule-5-steered.md): Liars who replay the rule to tune their delays, claims and hosts, against three rules.
 - [rule-4](rule-4.md): Keep slander, faults and a few bad pairs from deciding for a town.
 - [rule-4-accuracy](rule-4-accuracy.md): How version 4 fared, by family, and in pairs of worlds that look alike.
 - [rule-4-founders](rule-4-founders.md): Refuse more lying founders, and what each way of doing so costs.

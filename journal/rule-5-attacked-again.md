@@ -1,6 +1,8 @@
 # A third model's attacks on version 5
 
-**There is a cheap way in on the shipped weights, 8e2df2fb.** With one machine 270 km from an empty place, twelve keys and twelve far hosts, [a thin ladder](bugs/version-5-climbs-a-thin-ladder.md) gets 78% of its liars verified. Six keys and five hosts get 18%.
+*Shipped* here means 8e2df2fb. [Later attacks](rule-5-steered.md) have the figures of the weights that followed.
+
+**There is a cheap way in on those weights.** With one machine 270 km from an empty place, twelve keys and twelve far hosts, [a thin ladder](bugs/version-5-climbs-a-thin-ladder.md) gets 78% of its liars verified. Six keys and five hosts get 18%.
 With no machine within 400 km, the ladders of ordinary steps and the distant friends get none in. Two exceptions are [the switch](bugs/the-switch-anchors-small-lies.md), and a ladder of 8 km steps, where 2 of 10 passed for a few epochs at 360 km.
 
 ## Method

@@ -1,6 +1,6 @@
 # Attacks on version 5 by models that wrote none of it
 
-The question was whether version 5 has a cheap way in for somebody who has read its code and weights. A second model found seven, and the proof and weights were then changed. [Later attacks](rule-5-attacked-again.md) have the figures of the shipped weights.
+The question was whether version 5 has a cheap way in for somebody who has read its code and weights. A second model found seven, and the proof and weights were then changed. Later attacks met [the next weights](rule-5-attacked-again.md) and [the shipped ones](rule-5-steered.md).
 
 **With no machine near the claim, the last weights let none of 353 liars in** on a running network. With friends nearby, three ways stay open.
 One is cheap and far worse than in version 4: [a far IPv6 address](bugs/version-5-mistakes-address-families.md). The others are small: [waiting in an empty place](bugs/version-5-warms-to-liars.md) and [a hamlet](bugs/version-5-believes-a-hamlet.md).

@@ -6,4 +6,5 @@ Status: open
 - **Cause.** An escort is a true witness, so its word is a proof. The fitted part must tell it from the honest witnesses who disagree.
 - **Tried.** Training on escorts of every share, in the town and up to 1,200 km around it.
 - **How it shows now.** A twentieth of a town's witnesses can renew a far founder's proof, and escorts keep a few dissenters from splitting a town. [Both buy honest relays](../rule-5-doubt.md), and leave the rest to the fitted part.
+- **Tuned liars.** [A model found](../rule-5-steered.md) that liars can replay each epoch beforehand, and keep the delays that the fitted part likes. Three friends then get 15% of their newcomers in, and none without. No test plays that search.
 - **Tests.** `tests/attacks/version5/known_bugs_test.cc` and `tests/lab_arena/version5_test.cc` list them under this name.

@@ -164,6 +164,7 @@ class Game:
         self.handle = ctypes.c_void_p(self.library.game_new(file, ctypes.c_size_t(len(file))))
         self.world, self.version = world, version
         self.outcomes = np.zeros(0, OUTCOME)
+        self.jitter: np.random.Generator | None = None  # Lets a fork rehearse the next draw, with other luck.
 
     def __del__(self) -> None:
         self.library.game_free(self.handle)
@@ -205,7 +206,7 @@ class Game:
 
     def play(self, event: Event | None = None, ipv6_is_silent: Callable[[Array, Array], Array] | None = None) -> Array:
         """`event(a, b, ms)` changes what each a reports of its b. Infinity is no answer. Returns who is verified."""
-        r, rng, routes = self.world.relays, self.world.luck, self.world.atlas.ms
+        r, rng, routes = self.world.relays, self.jitter or self.world.luck, self.world.atlas.ms
         a, b = self.draw()
         real = self.world.route_ms(a, b)
         story = routes[r.like[a], r.like[b]] + r.pad[a] + r.pad[b]

@@ -14,7 +14,10 @@ import numpy as np
 import posing
 import refusals
 import search
+import siege
+import steering
 import ways_in
+import weather
 from game import FALSE_KM, Atlas, Game, World
 from ways_in import Epochs
 
@@ -61,6 +64,10 @@ ATTACKS: dict[str, tuple[Callable[..., Epochs], dict[str, float]]] = {
     "pose": (posing.one_pose, {}),
     "pose-search": (posing.search, {}),
     "search": (search.search, {}),
+    "siege": (siege.siege, {}),
+    "steered": (steering.steered, {}),
+    "crowd": (weather.crowd, {}),
+    "lodgers": (weather.lodgers, {}),
 }
 
 
