@@ -123,7 +123,7 @@ Each describes the code of its day.
 - [large-rosters](large-rosters.md): A live network of 90,000 relays.
 - [separate-machines](separate-machines.md): Runs on up to 937 machines, and version 3 with 30,000 relays on 500.
 - [full-size](full-size.md): The close on 23,000 simulated nodes, what each change gained, and what stands before the floor.
-- [thousand-machines](thousand-machines.md): Power cuts, a loss of two fifths and a restart, with 30,000 relays on separate machines.
+- [thousand-machines](thousand-machines.md): Power cuts, a loss of two fifths and a restart, with 30,000 relays on 500 machines.
 - [where-the-time-goes](where-the-time-goes.md): The wait for a verdict on separate machines, phase by phase, and what to speed up next.
 - [where-the-time-goes-again](where-the-time-goes-again.md): The same table after serving on the seal, beside release 0.4.0, and with real queues.
 - [scale](scale.md): Each target of scale beside its runs, and what stands in its way.
