@@ -20,6 +20,9 @@ set_tests_properties(
   SharedLine.ALongExportTakesMinutesBesideTwoHundredNewAddresses
   SharedLine.AnExportHasMostOfItsShareBesideAddressesThatHaveTakenMore
   Skipping.EndsWheneverItsSourceDies
+  Study.Atlas
+  Study.Commands
+  Study.Explain
   ThinLines.BringAnOldEpochLittleMoreThanOnce
   ThinLines.CarryABlockWhoseReportsWereSignedTwice
   Tickets.GiveNoLaterSeatToAnImageOfARunningNodeWithoutSeats
