@@ -14,7 +14,7 @@ Json = dict[str, Any]
 # What a node needs next, in order. A step that came early, or not at all, is passed over.
 MEMBER_STEPS = ("lists", "proposal", "block", "notarized", "decided", "judged", "beacon", "table", "fetched", "served")
 OTHER_STEPS = ("table", "fetched", "block", "judged", "served")  # The wait ends with `fetched`.
-ITEMS = "reports dealings lists changes tickets proposals votes votes votes votes votes openings endorsements".split()
+ITEMS = ("reports dealings lists changes tickets proposals" + 5 * " votes" + " openings endorsements pledges").split()
 
 
 def json_lines(file: Path) -> Iterator[Json]:
