@@ -368,3 +368,8 @@ These changes to the simulator's checker were judged by reading.
 | [The excused may endorse](bugs/the-excused-cannot-end-a-stall.md) | It demands just the new rule. It still takes the sets of the away and the excused from the product. |
 | [A follower may lack an old orphan](bugs/the-checker-takes-a-follower-for-a-keeper.md), and [a late list is no attendance](bugs/the-checker-takes-a-late-list-for-attendance.md) | Looser, each by a case that the manual does not promise |
 | A loss of over 40% of the tickets counts as a pause | Looser. The manual says that the log then waits, but an open bug no longer fails a seed. |
+
+## The directory's patched edition
+
+`faults.directory_feed.an_unchanged_edition…` counted the bytes of every poll from before the edition was signed, so its result went by the machine's speed. It now signs first and counts from the publication, with the same bound.
+A second model found it as strict, but for the order in which `directory` writes its two files, which only a race had checked. That model also found the section on two networks true to its diff.

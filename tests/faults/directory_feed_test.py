@@ -207,16 +207,19 @@ class DirectoryFeedTest(NetworkTest):
         print("bytes a poll:", (sent() - before) // (len(server.asked) - asked))
         self.assertLess(sent() - before, len(rows))
 
-        before = sent()
+        unseen = self.folder / "unseen.csv"  # The polls that pass while an edition is signed are no part of its cost.
+        unseen.write_bytes(self.published.read_bytes())
         (self.folder / "plain.csv").write_text("id,key,address\n" + rows.replace("ab" * 32, "cd" * 32, 100))
-        run(PROGRAM, "directory", "--directory", self.folder / "plain.csv", *signing)
+        run(PROGRAM, "directory", "--directory", self.folder / "plain.csv", *signing[:-1], unseen)
+        before = sent()
+        os.rename(f"{unseen}.patch", f"{self.published}.patch")
+        unseen.rename(self.published)
         need(lambda: node.status()["directory_published_ms"] > first, "the patched edition")
         print("bytes for an edition with 100 new keys:", sent() - before)
         self.assertLess(sent() - before, len(rows) / 4)
 
         second = node.status()["directory_published_ms"]
-        unseen = self.folder / "unseen.csv"  # So the patch on the server is for another edition.
-        unseen.write_bytes(self.published.read_bytes())
+        unseen.write_bytes(self.published.read_bytes())  # So the patch on the server is for another edition.
         run(PROGRAM, "directory", "--directory", self.folder / "plain.csv", *signing[:-1], unseen)
         unseen.rename(self.published)
         began = time.monotonic()

@@ -18,11 +18,13 @@ std::string download_start(const Egress& egress, const Url& url, std::size_t eno
     curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("0-{}", enough_bytes - 1).c_str());
     curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "identity");
   }
+  const auto is_the_file = [](long status) {
+    return status == std::to_underlying(HttpStatus::kOk) || status == kPartialContent;
+  };
+  const auto has_enough = [&] { return transfer.body().size() >= enough_bytes && is_the_file(transfer.answered()); };
   // One call of libcurl goes on reading for as long as the server keeps up, which can be megabytes.
-  bool had_enough = false;
   transfer.check_growth_by([&](std::size_t /*bytes*/) {
-    had_enough = transfer.body().size() >= enough_bytes;
-    if (had_enough) throw Error("the rest is not wanted");
+    if (has_enough()) throw Error("the rest is not wanted");
   });
   const auto hang_up = [handle](CURLM* running) {
     curl_multi_remove_handle(running, handle);
@@ -32,7 +34,7 @@ std::string download_start(const Egress& egress, const Url& url, std::size_t eno
   curl_multi_add_handle(multi.get(), handle);
 
   for (int count = 0; !stop.stop_requested() && curl_multi_perform(multi.get(), &count) == CURLM_OK;) {
-    if (had_enough) return std::move(transfer.body());
+    if (has_enough()) return std::move(transfer.body());
     if (const CURLMsg* ended = curl_multi_info_read(multi.get(), &count)) {
       if (transfer.turns_to_tunnel(ended->data.result)) {
         curl_multi_remove_handle(multi.get(), handle);
@@ -40,12 +42,11 @@ std::string download_start(const Egress& egress, const Url& url, std::size_t eno
         continue;
       }
       const long status = transfer.status(ended->data.result);
-      if (status == std::to_underlying(HttpStatus::kOk) || status == kPartialContent) return std::move(transfer.body());
+      if (is_the_file(status)) return std::move(transfer.body());
       if (status == kRangeNotSatisfiable && enough_bytes != kWholeFile)
         return download_start(egress, url, kWholeFile, mbit, stop);
       throw Error("{}", transfer.cause());
     }
-    if (transfer.body().size() >= enough_bytes) return std::move(transfer.body());
     curl_multi_poll(multi.get(), nullptr, 0, kBetweenLooksMs, nullptr);
   }
   throw Error("the download of {} was broken off", url);

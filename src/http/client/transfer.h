@@ -37,6 +37,7 @@ class HttpTransfer {
   bool turns_to_tunnel(CURLcode result);
   CURLcode perform();  // Runs the prepared request on this thread.
 
+  long answered() const;               // The status so far, or 0.
   long status(CURLcode result) const;  // Of the finished request. Throws Error, naming the URL, if it got no answer.
   std::string failure(CURLcode result) const;  // Why it got none, without the URL.
   std::string stated_cause() const;            // In a node's error body. Empty if the body is another's.
@@ -60,7 +61,6 @@ class HttpTransfer {
   static int refuse_onion(void* resolver, void* reserved, void* self);
   void take_header(std::string_view line);
   void take_body(std::string_view bytes);
-  long answered() const;
   std::string text_about(CURLINFO what) const;
 
   Egress egress_;
