@@ -113,3 +113,12 @@ A model that had written none of them removed one check at a time, and ran the u
 | A client's choice of relays | 8 | 0 | |
 
 No check was wrong. But two tests had passed for the wrong reason, since a second defence refused the same input.
+
+## Release 0.5.0
+
+| Commit | Compiler cache | Beside it | Seconds |
+|---|---|---|---|
+| 67acfb65 | Empty for the sanitizers | Other work, at first | 1,891. One test failed, on [a real bug](bugs/a-poll-reads-on-past-the-edition.md). |
+| 4df1960b | Warm | A sweep on six cores, for nine minutes | 1,248 |
+
+Both miss 20 minutes. Starting the studies' long tests first took TSan's real-time stage from 683 s to 342, though the first run was also on a busier host.

@@ -293,3 +293,33 @@ One script followed the guides in a network namespace, with packages from a fres
 | [Rolling out](../docs/rollout.md) | A trial at 5% adoption, a real launch with its relays, the alarms, and a checkpoint all worked. The guide lacked two facts, and now has them: a newcomer counts toward adoption only after half a day, and the trial's data folder must go first. |
 
 The arm64 packages and systemd were not tried.
+
+## The last check of 0.5.0
+
+Each round ran once, with seed 1, on one machine of 32 cores. **As a whole it did not pass:** one run failed one promise, and the round `rest` was not run. No part found a fork, a second verdict or a lost `saved`.
+The programs of 4df1960b differ from those of d2d42bb1 only in [how a node polls its directory](bugs/a-poll-reads-on-past-the-edition.md).
+
+| Commit | Part | Result |
+|---|---|---|
+| d2d42bb1 | `full-everything`, with 9,000 relays | **Failed,** as below. Whole epochs verified 98.0 to 98.5%, and no complete one accepted a false claim. All nodes agreed within 25 s of each healing. |
+| d2d42bb1 | The sweep: 1,500 seeds, 500 with restarts, 500 with four seats and 12 with 64 | Passed. 93 end paused for lost tickets. |
+| d2d42bb1 | `spec/check --deep` | Passed |
+| 4df1960b | The 14 outside scenarios, with the switch from 0.4.0 | Passed, and all 73 plants were caught. A verdict came 1.42 to 1.49 epochs after the restart's command. |
+| 4df1960b | `liars-everything`, `liars-upgrade`, `third-power_cuts`, `third-partitions` | Passed |
+| 4df1960b | The short sweep, and the models | Passed. 25 of 562 seeds end paused. |
+| 4df1960b | The 13 scripts of 0.4.0's faults | Passed |
+
+**The failure.** In epoch 1, five working nodes had 45 to 253 of their reports refused for missing the cutoff. That epoch took 23 s to seal, and all 25 nodes said that they were short of CPU.
+In that minute we wrongly ran eight other tests on six of the machine's other cores. That is the likely cause, but it was not shown, and the run was not repeated. Nodes were short of CPU in eight other epochs too, which broke no promise.
+
+Most of the sweep's seeds had been used to find and mend bugs, with earlier weights. Only the plain ones from about 100947 were new.
+
+`make demo`'s run verified 94.45% at worst and accepted none, so it misses the aim of 95%.
+
+### arm64, from the manual alone
+
+Another model built the static program, the image and the C library for arm64. Under qemu, the program fetched the same rows as on x86-64, and took over a node's store and sealed the same verdicts. The C example picked a relay, once it was given the cross compiler, which the guide now names. It did not run the image.
+
+### Two readers
+
+Two models that had never seen the project each read the manual alone, and then said correctly how a claim is judged and what is promised. **Both would have stopped in verdict.md,** the first at the proof and the second at split towns. Each part was rewritten after its reader, and nobody new has read the last text.

@@ -8,3 +8,4 @@ Status: open
   The starved node's own times may be sound, since the kernel stamps them. But a pair counts by its slower time, which is its partner's, so reporting them would only vouch for that wrong one.
 - **Tried.** [Shorter turns on the core](../starved-probes.md#running-first) need no privilege, and are kept. With them such a cluster verified 92%, for 90%. The same world without packets verifies 97%.
 - **Test.** `Starved.ReportsNothing`.
+- **Also seen** in [the last check](../outside-check.md#the-last-check-of-050), where starved nodes with 300 relays each got some reports out only after the cutoff.
