@@ -105,7 +105,7 @@ It also checks that no liar is `proven`, and that nobody honest is `rejected`.
 
 ## Attacks that still win
 
-These are faults of the rule, as far as we know, and no limits. The [open bugs](../docs/known-issues.md) give each a test.
+These are faults of the rule, as far as we know, and no limits. The [open bugs](../README.md#known-issues) give each a test.
 `driftway-lab search` looks for worse cases.
 
 | Attack | Needs | Family |

@@ -5,7 +5,7 @@ import unittest
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PAGES = ("docs/known-issues.md", "frozen/rule4/README.md")  # The first sums up the frozen rule's, and links to them.
+PAGES = ("README.md", "frozen/rule4/README.md")  # The first sums up the frozen rule's, and links to them.
 
 
 def bugs_that_are(*statuses):
