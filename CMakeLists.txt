@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(driftway-audit VERSION 0.5.0 LANGUAGES C CXX)
+project(driftway-audit VERSION 0.6.0 LANGUAGES C CXX)
 
 option(DRIFTWAY_TESTS "Build the tests and benchmarks" ON)
 option(CMAKE_UNITY_BUILD "Compile each folder as one unit, in a third of the time" ON)
@@ -51,7 +51,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Each folder uses only those before it.
 driftway_folders(
   src/base src/net src/http
-  src/geo src/beacon src/audit frozen/locate frozen/rule4 src/rule
+  src/geo src/beacon src/audit frozen/locate frozen/rule4 src/fitted frozen/rule5 src/rule
   src/roster frozen/format2 frozen/standing
   src/probe src/log src/files src/client src/capi
   frozen/format1 src/protocol/common src/protocol/peers src/protocol/epoch src/protocol/sync

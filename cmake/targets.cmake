@@ -8,6 +8,22 @@ function(driftway_library name)
   target_link_libraries(driftway_${name} PUBLIC ${ARGN})
 endfunction()
 
+function(driftway_vectorise target)
+  if(NOT DRIFTWAY_SANITIZE)
+    target_compile_options(${target} PRIVATE -O3)  # Below this g++ makes little vector code.
+  endif()
+endfunction()
+
+# A version of the rule that has weights: the one file in the folder's weights/, which is built into the program.
+function(driftway_fitted_rule name version)
+  driftway_library(${name} driftway_audit driftway_locate driftway_fitted ${ARGN})
+  driftway_vectorise(driftway_${name})
+  file(GLOB weights CONFIGURE_DEPENDS weights/*.bin)
+  file(SIZE ${weights} size)
+  target_compile_definitions(driftway_${name} PRIVATE DRIFTWAY_WEIGHTS${version}_FILE="${weights}"
+                                                      DRIFTWAY_WEIGHTS${version}_SIZE=${size})
+endfunction()
+
 # A test in these suites fails if it starts a thread, so TSan could find nothing in it, and does not run it.
 # In the second list, that holds for all but the tests that have Thread in their names.
 set(threadless attacks beacon directory geo lab_arena lab_churn lab_sim lab_verloc lab_world log protocol roster

@@ -8,7 +8,7 @@ namespace driftway {
 void add_cluster_commands(CLI::App& program);
 void add_simulate_command(CLI::App& program);
 void add_verloc_commands(CLI::App& program);
-void add_rule5_commands(CLI::App& program);
+void add_rule_commands(CLI::App& program);
 void add_arena_commands(CLI::App& program);
 void add_joins_command(CLI::App& program);
 void add_probing_commands(CLI::App& program);

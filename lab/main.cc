@@ -15,7 +15,7 @@ int main(int argc, char** argv) {
   driftway::add_churn_command(program);
   driftway::add_alarms_command(program);
   driftway::add_verloc_commands(program);
-  driftway::add_rule5_commands(program);
+  driftway::add_rule_commands(program);
   for (CLI::App* command : program.get_subcommands({})) command->group("For work on the product");
   for (const char* name : {"run", "resume", "arena", "choices"}) program.get_subcommand(name)->group("To try it out");
 

@@ -6,9 +6,10 @@
 #include "base/parallel.h"
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
+#include "frozen/rule5/inherit.h"
 #include "lab/world/plot.h"
 #include "rule/inherit.h"
-#include "rule/rule5.h"
+#include "rule/rule6.h"
 
 namespace driftway {
 namespace {
@@ -49,13 +50,13 @@ void verdict(benchmark::State& state) {
 }
 
 // In the epoch after a switch from version 4.
-void verdict5(benchmark::State& state) {
+void verdict6(benchmark::State& state) {
   const Inputs in(state);
-  const std::vector<rule5::Subject> subjects = rule5::inherited(in.subjects);
-  const rule5::Draw draw = rule5::draw(subjects, {});
+  const std::vector<rule6::Subject> subjects = rule6::inherited(rule5::inherited(in.subjects));
+  const rule6::Draw draw = rule6::draw(subjects, {});
   const Measurements measurements = in.scenario.measure(draw.schedule, Epoch{2});
   while (state.KeepRunning())
-    benchmark::DoNotOptimize(rule5::judge(in.model, rule5::Weights::shipped(), subjects, draw, measurements, Epoch{2}));
+    benchmark::DoNotOptimize(rule6::judge(in.model, rule6::Weights::shipped(), subjects, draw, measurements, Epoch{2}));
 }
 
 void round_trips_csv(benchmark::State& state) {
@@ -79,7 +80,7 @@ void by_relays(benchmark::internal::Benchmark* timed) {
 
 BENCHMARK(schedule)->Apply(by_relays);
 BENCHMARK(verdict)->ArgsProduct({{900, 9000, 90'000}, {1, 2, 6}})->UseRealTime()->Unit(benchmark::kMillisecond);
-BENCHMARK(verdict5)->Apply(by_relays)->Arg(30'000);
+BENCHMARK(verdict6)->Apply(by_relays)->Arg(30'000);
 BENCHMARK(round_trips_csv)->Apply(by_relays);
 
 }  // namespace

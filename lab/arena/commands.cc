@@ -152,11 +152,11 @@ CLI::App& add_command(CLI::App& program, const std::string& name, const std::str
   command.add_option("--relays", options->first.relays)->check(CLI::Range(100, 100'000));
   add_world_options(command, options->first.settings, options->mesh);
   command.add_option("--rules", options->rule.version.value, "The version of the rules to play")
-      ->check(CLI::Range(1, int{kRule5.value}));
+      ->check(CLI::Range(1, int{kNewestRules.value}));
   command
       .add_option_function<std::string>(
           "--weights", [options](const std::string& path) { options->rule.weights = read_weights(path); },
-          "Output of lab.train, for version 5")
+          "Output of lab.train, for the newest version")
       ->needs("--rules");
   command.add_option("--switch-at", options->rule.switch_at, "The epoch from which version 4 takes over, or 5 after 4")
       ->needs("--rules");
@@ -239,7 +239,7 @@ void add_commands(CLI::App& program) {
 
   options = std::make_shared<Options>(Options{.first = {.seed = 0, .relays = 0}});
   CLI::App& wide =
-      add_command(program, "wide", "Play the worlds on which version 5 is trained", options, play_wide_cases);
+      add_command(program, "wide", "Play the worlds on which the rule is trained", options, play_wide_cases);
   wide.remove_option(wide.get_option("--set"));
   wide.get_option("--relays")->default_str("")->description("By default each seed draws from 150 to 9,000");
   wide.add_option("--plot", options->plot, "By default each seed draws one")->check(CLI::IsMember(wide::plot_names()));

@@ -6,7 +6,7 @@
 #include "files/whole_file.h"
 #include "lab/cluster/process.h"
 #include "lab/verloc/verloc.h"
-#include "log/version5.h"
+#include "log/version6.h"
 
 namespace driftway::arena {
 namespace {
@@ -103,15 +103,15 @@ std::unique_ptr<Rule> RuleChoice::make() const {
 
 RuleBook RuleChoice::book() const {
   RuleBook versions = every_version();
-  if (weights) versions.versions.at(kRule5.value - 1) = fifth_rules(*weights);
+  if (weights) versions.versions.at(kNewestRules.value - 1) = sixth_rules(*weights);
   return versions;
 }
 
-std::shared_ptr<const rule5::Weights> read_weights(const std::filesystem::path& path) {
+std::shared_ptr<const rule6::Weights> read_weights(const std::filesystem::path& path) {
   if (path.empty()) return nullptr;
   const std::string file = read_file(path);
   try {
-    return rule5::Weights::from_file(bytes_of(file));
+    return rule6::Weights::from_file(bytes_of(file));
   } catch (const Invalid& error) {
     throw Invalid("{}: {}", path.string(), error.what());
   }

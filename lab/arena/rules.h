@@ -6,13 +6,11 @@
 
 namespace driftway::arena {
 
-inline constexpr RuleVersion kRule5{5};
-
 // With no threshold or program, it is a rule of this build.
 struct RuleChoice {
   RuleVersion version = kNewestRules;
-  std::uint32_t switch_at = 0;  // The epoch from which version 4 takes over, if any, or 5 if `version` is 4.
-  std::shared_ptr<const rule5::Weights> weights;  // For version 5, in place of the shipped ones.
+  std::uint32_t switch_at = 0;  // The epoch from which the next version takes over, if any, and at least version 4.
+  std::shared_ptr<const rule6::Weights> weights;  // For the newest version, in place of the shipped ones.
   std::optional<double> verloc_threshold;
   std::string program;  // A path, and any arguments that come before `schedule` or `judge`, between spaces.
 
@@ -20,6 +18,6 @@ struct RuleChoice {
   std::unique_ptr<Rule> make() const;
 };
 
-std::shared_ptr<const rule5::Weights> read_weights(const std::filesystem::path& path);  // Null for an empty path.
+std::shared_ptr<const rule6::Weights> read_weights(const std::filesystem::path& path);  // Null for an empty path.
 
 }  // namespace driftway::arena

@@ -28,7 +28,8 @@ def prints_sealed(printed: dict[str, Any], sealed: dict[str, Any], is_released: 
     exact += ["claimed_country", "claimed_lat", "claimed_lon"]
     if printed["score"] is not None:
         exact += ["lat", "lon", "radius_km"]
-    if (sealed["radius_km"] or 0) > WIDEST_SHOWN_KM and not is_released:  # Release 0.4.0 shows any circle.
+    shows_any_circle = is_released and printed.get("radius_km") is not None  # As release 0.4.0 does.
+    if (sealed["radius_km"] or 0) > WIDEST_SHOWN_KM and not shows_any_circle:
         sealed = sealed | dict.fromkeys(["lat", "lon", "radius_km"])
     sealed = sealed | {"basis": sealed["basis"] or None}
     possible = set(sealed["countries"].split())

@@ -4,5 +4,5 @@ import re
 from pathlib import Path
 
 HEADER = Path(__file__).resolve().parents[2] / "src/roster/upgrade.h"
-RELEASED_RULES = 4
+RELEASED_RULES = 5
 HAS_NEW_RULES = int(re.findall(r"kNewestRules\{(\d+)", HEADER.read_text())[0]) > RELEASED_RULES

@@ -1,1 +1,1 @@
-"""Fits the weights of version 5 of the rule. README.md says how."""
+"""Fits the weights of the rule. README.md says how."""

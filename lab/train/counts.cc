@@ -2,27 +2,27 @@
 #include <algorithm>
 #include <array>
 
+#include "fitted/widest.h"
 #include "rule/weights.h"
-#include "rule/widest.h"
 
 namespace driftway::train {
 namespace {
 
 using Lanes = float __attribute__((vector_size(64)));
 constexpr std::size_t kLanes = 16;
-constexpr std::size_t kParts = rule5::Weights::kCounts / kLanes;
+constexpr std::size_t kParts = rule6::Weights::kCounts / kLanes;
 struct alignas(64) Row {
   Lanes parts[kParts];
 };
 constexpr std::size_t kPairsAChunk = 16;
 constexpr float kFull = 255.F / 256;
-constexpr auto kRows = rule5::PairCode::kRows;
+constexpr auto kRows = rule6::PairCode::kRows;
 
 // As in batch.py.
 struct Graph {
   std::size_t chunks;
   const std::int64_t* owners;
-  const rule5::PairCode* codes;
+  const rule6::PairCode* codes;
   const std::int32_t* partners;
   const bool* real;
 };
@@ -36,7 +36,7 @@ struct Terms {
   Row* counts;
 };
 
-std::array<std::size_t, 4> rows_of(rule5::PairCode code) {
+std::array<std::size_t, 4> rows_of(rule6::PairCode code) {
   return {code.timing, kRows[0] + code.reports, kRows[0] + kRows[1] + code.change,
           kRows[0] + kRows[1] + kRows[2] + code.relation};
 }

@@ -7,7 +7,7 @@
 #include "lab/world/scenario.h"
 #include "log/report.h"
 #include "rule/panels.h"
-#include "rule/rule5.h"
+#include "rule/rule6.h"
 
 namespace driftway::train {
 namespace {
@@ -17,14 +17,14 @@ constexpr std::size_t kChunk = 16;  // Each relay's pairs are padded to whole ch
 constexpr std::size_t kMostChunks = 6 * kMostRelays;
 
 struct FramePair {
-  rule5::PairCode code{};
+  rule6::PairCode code{};
   std::int16_t partner = -1;
   std::uint8_t mirror = 0;    // The same pair's place among the partner's.
   std::uint8_t floor = 0xff;  // The least delay that colluders could give it, or this if they have no say in it.
 };
 
 struct FrameRelay {
-  std::array<std::int8_t, rule5::kFacts> facts;
+  std::array<std::int8_t, rule6::kFacts> facts;
   std::uint8_t label;
   bool colludes;
   std::int32_t town;
@@ -54,7 +54,7 @@ class Course {
     unmeasured_ = study.chance(0.03) ? study.between(0.05, 0.45) : 0;
     starved_ = study.chance(0.15) ? study.between(0.2, 0.7) : 0;
     late_ms_ = study.chance(0.3) ? 0 : study.between(0.3, 4);
-    if (!weights.empty()) weights_ = rule5::Weights::from_file(weights);
+    if (!weights.empty()) weights_ = rule6::Weights::from_file(weights);
   }
 
   const std::string& name() const { return name_; }
@@ -63,14 +63,14 @@ class Course {
   bool next(Frame& frame) {
     while (epoch_++ < lesson_->epochs()) {
       enrol(lesson_->advance());
-      const rule5::Draw draw = rule5::draw(subjects_, hash_of("lesson beacon", seed_, epoch_));
+      const rule6::Draw draw = rule6::draw(subjects_, hash_of("lesson beacon", seed_, epoch_));
       Measurements reports = lesson_->measure(draw.schedule);
       if (starved_ > 0) starve_the_honest(draw.schedule, reports);
       static const auto kRounded = map_indices(1 << 16, [](std::uint16_t units) { return in_one_byte({units}); });
       for (RoundTrip& time : reports) time = kRounded[time.units];
       leave_out_some(draw.schedule, reports);
-      if (!rule5::is_complete(draw.schedule, reports, subjects_)) continue;
-      write(rule5::Evidence(model_, subjects_, draw, reports), frame);
+      if (!rule6::is_complete(draw.schedule, reports, subjects_)) continue;
+      write(rule6::Evidence(model_, subjects_, draw, reports), frame);
       return true;
     }
     return false;
@@ -79,7 +79,7 @@ class Course {
  private:
   struct Member {
     wide::Truth truth;
-    rule5::Standing standing;
+    rule6::Standing standing;
     std::int32_t row = -1;
   };
 
@@ -91,7 +91,7 @@ class Course {
       const wide::Truth& truth = cast[relay];
       Member& member = members_[relay];
       if (!member.truth.listed || member.truth.generation != truth.generation || member.truth.claim != truth.claim)
-        member = {.standing = truth.founder ? rule5::Standing::of_founder(truth.claim.position) : rule5::Standing{}};
+        member = {.standing = truth.founder ? rule6::Standing::of_founder(truth.claim.position) : rule6::Standing{}};
       member.truth = truth;
       if (!truth.listed) continue;
       const bool is_asked = !Dice{seed_, 9, relay}.chance(unasked_);
@@ -143,14 +143,14 @@ class Course {
     return own.chance(without_ipv4) ? kIpv6 : kIpv4 | kIpv6;
   }
 
-  void write(const rule5::Evidence& evidence, Frame& frame) {
+  void write(const rule6::Evidence& evidence, Frame& frame) {
     const Schedule& schedule = evidence.draw.schedule;
-    const rule5::Proof proof(evidence);
-    const std::vector<rule5::Record> records = proof.next_records();
-    const rule5::Inputs inputs = inputs_of(evidence, proof, records);
-    const std::vector<rule5::Standing> standings = aged_standings(evidence);
-    const std::vector<rule5::Opinion> opinions =
-        weights_ ? opinions_of(*weights_, subjects_, schedule, inputs) : std::vector<rule5::Opinion>(evidence.size());
+    const rule6::Proof proof(evidence);
+    const std::vector<rule6::Record> records = proof.next_records();
+    const rule6::Inputs inputs = inputs_of(evidence, proof, records);
+    const std::vector<rule6::Standing> standings = aged_standings(evidence);
+    const std::vector<rule6::Opinion> opinions =
+        weights_ ? opinions_of(*weights_, subjects_, schedule, inputs) : std::vector<rule6::Opinion>(evidence.size());
     const Measurements floors = lesson_->floors(schedule);
     std::vector<std::uint8_t> met(evidence.size());
     frame.relay_count = static_cast<std::int32_t>(evidence.size());
@@ -168,11 +168,11 @@ class Course {
                               static_cast<std::int32_t>(1000 * member.truth.line_ms),
                               opinions[row][0]};
       std::size_t place = frame.chunk_count * kChunk;
-      for (std::uint32_t entry = schedule.first[row]; const rule5::Timing timing : evidence.timings_of(row)) {
+      for (std::uint32_t entry = schedule.first[row]; const rule6::Timing timing : evidence.timings_of(row)) {
         FramePair& pair = frame.pairs.at(place++);
         pair = {inputs.pairs[entry], static_cast<std::int16_t>(timing.partner), met[timing.partner]++};
         if (floors[entry].answered())
-          pair.floor = timing_code(evidence.curve, timing.km, floors[entry]) % rule5::PairCode::kDelays;
+          pair.floor = timing_code(evidence.curve, timing.km, floors[entry]) % rule6::PairCode::kDelays;
         if (member.truth.colludes && listed_[timing.partner]->truth.colludes) pair.floor = 0;
         ++entry;
       }
@@ -187,7 +187,7 @@ class Course {
   std::uint64_t seed_;
   std::unique_ptr<Lesson> lesson_;
   std::string name_;
-  std::unique_ptr<const rule5::Weights> weights_;
+  std::unique_ptr<const rule6::Weights> weights_;
   LatencyModel model_ = LatencyModel::built_in();
   double unasked_ = 0;  // Shares of the relays and of the pairs.
   double unmeasured_ = 0;
@@ -196,7 +196,7 @@ class Course {
   std::uint32_t epoch_ = 0;
   std::vector<Member> members_;
   std::vector<Member*> listed_;
-  std::vector<rule5::Subject> subjects_;
+  std::vector<rule6::Subject> subjects_;
 };
 
 // No exception may cross into Python.

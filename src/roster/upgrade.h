@@ -8,7 +8,7 @@
 namespace driftway {
 
 using RuleVersion = Number<struct RuleVersionTag, std::uint16_t>;
-inline constexpr RuleVersion kNewestRules{5};
+inline constexpr RuleVersion kNewestRules{6};
 inline constexpr RuleVersion kFirstRulesWithAttendance{5};
 
 struct Upgrade {

@@ -4,7 +4,7 @@
 
 #include "base/parallel.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 namespace {
 
 constexpr std::uint16_t kVoiceForAParty = scoring::Rivals::kFullVoice / 8;  // Its pairs share their routes.
@@ -64,4 +64,4 @@ std::vector<std::int16_t> party_bearings(const Evidence& evidence, std::span<con
   return map_indices(evidence.size(), [&](std::uint32_t relay) { return shares[party_of(relay)]; });
 }
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -5,7 +5,7 @@
 
 #include "rule/dissent.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 // By relay. `footings` say who is in doubt, and so has no vote.
 std::vector<std::int16_t> own_bearings(const Evidence& evidence, std::span<const Footing> footings);
@@ -13,4 +13,4 @@ std::vector<std::int16_t> own_bearings(const Evidence& evidence, std::span<const
 // By relay: that of all its town's witnesses with good lines who are estranged, or not, as it is.
 std::vector<std::int16_t> party_bearings(const Evidence& evidence, std::span<const Footing> footings);
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

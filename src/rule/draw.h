@@ -5,7 +5,7 @@
 #include "base/hash.h"
 #include "rule/towns.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 // The beacon seats all but the resting around so many rings, and a relay's *strangers* are those beside it. So each
 // stranger is drawn evenly, whatever anybody claims.
@@ -23,4 +23,4 @@ struct Draw {
 
 Draw draw(std::span<const Subject> subjects, const Digest& beacon);
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -8,7 +8,7 @@
 #include "base/parallel.h"
 #include "geo/zone_map.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 namespace {
 
 constexpr std::int32_t kMisplacedKm = 115;  // A claim may be 100 km off, and a stranger's 15.
@@ -132,4 +132,4 @@ std::optional<Reason> Evidence::find_bar(std::uint32_t relay) const {
   return std::nullopt;
 }
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

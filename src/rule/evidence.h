@@ -9,7 +9,7 @@
 #include "geo/latency_model.h"
 #include "rule/draw.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 using Ticks = std::int32_t;  // In RoundTrip::kUnit.
 inline constexpr Ticks kMs = Milliseconds{1} / RoundTrip::kUnit;
@@ -168,4 +168,4 @@ class Evidence {
   std::vector<Traits> traits_;
 };
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

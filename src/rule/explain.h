@@ -5,7 +5,7 @@
 #include "audit/explanation.h"
 #include "rule/weights.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 struct Notes;
 
@@ -15,4 +15,4 @@ struct Notes;
 Explainer explain(const LatencyModel& model, const Weights& weights, std::vector<Subject> subjects, Draw drawn,
                   const Measurements& measurements, Epoch epoch, const Notes* notes = nullptr);
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -4,7 +4,7 @@
 
 #include "base/parallel.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 namespace {
 
 constexpr Families kBoth = kIpv4 | kIpv6;
@@ -96,4 +96,4 @@ std::vector<Families> families_proved(const Evidence& evidence, const Proof& pro
   });
 }
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -4,9 +4,9 @@
 
 #include "rule/proof.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 // By relay. None if it is not proved in this epoch.
 std::vector<Families> families_proved(const Evidence& evidence, const Proof& proof);
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -3,9 +3,9 @@
 
 #include "rule/hearing.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 // By relay, and without `since`. Only a relay that passes the hearing is verified.
 std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& hearing);
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -6,7 +6,7 @@
 
 #include "rule/weights.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 // The log odds that a claim should be verified, that it is far off, and that the relay colludes. Then how far off it
 // is, and its line. Only the first decides anything. The others are fitted so that they are worth remembering.
@@ -22,4 +22,4 @@ std::vector<Opinion> opinions_of(const Weights& weights, std::span<const Subject
 // The next Repute::memory.
 std::array<std::int8_t, 2 * kOutputs> memory_with(const Standing& standing, const Opinion& opinion);
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -1,9 +1,9 @@
 #include "rule/panels.h"
 
 #include "base/parallel.h"
-#include "rule/log_scale.h"
+#include "fitted/log_scale.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 namespace {
 
 constexpr std::uint32_t kOffset = 64;  // Below 1.3 ms the steps are even.
@@ -62,4 +62,4 @@ std::vector<Standing> aged_standings(const Evidence& evidence) {
   });
 }
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -3,7 +3,7 @@
 
 #include "rule/evidence.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 // A time in one byte, in steps of about 3%.
 std::uint8_t time_code(RoundTrip time);
@@ -15,4 +15,4 @@ Slot remembered(const Evidence& evidence, std::uint32_t relay, std::size_t slot)
 // By relay: its standing, with its age, tag and panel as this epoch leaves them.
 std::vector<Standing> aged_standings(const Evidence& evidence);
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

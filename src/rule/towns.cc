@@ -5,7 +5,7 @@
 #include <numeric>
 #include <unordered_map>
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 namespace {
 
 // Finds a centre near a point by looking in the eight cubes around it.
@@ -121,4 +121,4 @@ std::uint32_t Surroundings::town_at(std::uint32_t town, std::uint32_t along) con
   return order_[std::ranges::upper_bound(sums_, sum) - sums_.begin() - 1];
 }
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

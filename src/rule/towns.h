@@ -7,7 +7,7 @@
 #include "geo/sphere.h"
 #include "rule/standing.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 inline constexpr Kilometres kTownRadius{50};
 
@@ -51,4 +51,4 @@ class Surroundings {
   std::vector<std::vector<Stretch>> lines_;
 };
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -5,14 +5,14 @@
 #include "base/error.h"
 
 asm(".pushsection .rodata\n"
-    "driftway_weights: .incbin \"" DRIFTWAY_WEIGHTS_FILE
+    "driftway_weights: .incbin \"" DRIFTWAY_WEIGHTS6_FILE
     "\"\n"
     ".popsection");
-extern "C" [[gnu::visibility("hidden")]] const std::uint8_t driftway_weights[sizeof(driftway::rule5::Weights)];
+extern "C" [[gnu::visibility("hidden")]] const std::uint8_t driftway_weights[sizeof(driftway::rule6::Weights)];
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
-static_assert(sizeof(Weights) == DRIFTWAY_WEIGHTS_SIZE, "the file in weights/ is for a network of another shape");
+static_assert(sizeof(Weights) == DRIFTWAY_WEIGHTS6_SIZE, "the file in weights/ is for a network of another shape");
 
 std::unique_ptr<const Weights> Weights::from_file(ByteView file) {
   static_assert(std::has_unique_object_representations_v<Weights> && std::endian::native == std::endian::little);
@@ -32,4 +32,4 @@ const Weights& Weights::shipped() {
   return *kShipped;
 }
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -4,18 +4,13 @@
 #include <memory>
 
 #include "base/hash.h"
+#include "fitted/layer.h"
 #include "rule/inputs.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
-template <std::size_t Size>
-using Vector = std::array<std::int16_t, Size>;  // In 256ths.
-
-template <std::size_t In, std::size_t Out>
-struct Layer {
-  std::array<Vector<In>, Out> rows;  // In 1,024ths.
-  Vector<Out> bias;
-};
+using fitted::Layer;
+using fitted::Vector;
 
 // The file is these fields in order, each number in two bytes with the low one first.
 struct Weights {
@@ -56,4 +51,4 @@ struct Weights {
   static const Weights& shipped();
 };
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

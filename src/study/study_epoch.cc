@@ -1,7 +1,7 @@
 #include "study/study_epoch.h"
 
 #include "base/quoted_text.h"
-#include "log/version5.h"
+#include "log/version6.h"
 #include "study/contradictions.h"
 #include "study/model_csv.h"
 #include "study/round_trips.h"
@@ -16,11 +16,11 @@ constexpr RuleVersion kFirstFitted{5};
 // any number of partners.
 Rules proof_alone() {
   static const auto kCredulous = [] {
-    auto weights = std::make_unique<rule5::Weights>();
-    for (auto& network : weights->networks) network.last.bias[0] = rule5::Weights::kLargest;
+    auto weights = std::make_unique<rule6::Weights>();
+    for (auto& network : weights->networks) network.last.bias[0] = rule6::Weights::kLargest;
     return weights;
   }();
-  return fifth_rules(*kCredulous);
+  return sixth_rules(*kCredulous);
 }
 
 }  // namespace

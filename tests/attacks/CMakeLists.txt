@@ -9,7 +9,7 @@ function(attacks_test version)
 endfunction()
 
 attacks_test(4 driftway_rule4)
-attacks_test(5 driftway_rule driftway_lab_world)
+attacks_test(6 driftway_rule driftway_lab_world)
 
 # clang-tidy need read the scenarios only once.
 set_target_properties(attacks4_test PROPERTIES EXPORT_COMPILE_COMMANDS OFF)

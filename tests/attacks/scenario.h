@@ -1,5 +1,5 @@
 // Every scenario in this folder is compiled once for each version of the rule, and states what any rule should do.
-// Version 4's failures are marked in place. Those of version 5 depend on its weights, so version5/ lists them.
+// Version 4's failures are marked in place. Those of version 6 depend on its weights, so version6/ lists them.
 #pragma once
 
 #include "tests/attacks/network.h"
@@ -22,13 +22,13 @@ using Version = Version4;
 
 #else
 
-#include "tests/attacks/version5.h"
+#include "tests/attacks/version6.h"
 
 #define IN_VERSION4(...)
 #define VERSION4_KNOWN_BUG(name, ...) __VA_ARGS__
 
 namespace driftway::attacks {
-using Version = Version5;
+using Version = Version6;
 }
 
 #endif

@@ -6,7 +6,7 @@
 #include "rule/explain.h"
 #include "tests/rule/toy.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 namespace proving_test {
 namespace {
 
@@ -20,15 +20,15 @@ class Explained {
  public:
   Explained(Toy& toy, const Weights& weights) : toy_(toy), subjects_(toy.subjects) {
     toy.play();
-    explainer = rule5::explain(toy.model, weights, subjects_, toy.drawn, toy.reports, toy.epoch);
+    explainer = rule6::explain(toy.model, weights, subjects_, toy.drawn, toy.reports, toy.epoch);
     for (std::uint32_t relay = 0; relay < subjects_.size(); ++relay) {
       relays_.push_back({.id = fmt::format("r{}", relay), .claim = subjects_[relay].claim});
       reported_.add(relay);
     }
     // Every case here must come out the same from the judging's notes.
     const Explainer again =
-        rule5::explain(toy.model, weights, subjects_, toy.drawn, toy.reports, toy.epoch,
-                       rule5::judge(toy.model, weights, subjects_, toy.drawn, toy.reports, toy.epoch).notes.get());
+        rule6::explain(toy.model, weights, subjects_, toy.drawn, toy.reports, toy.epoch,
+                       rule6::judge(toy.model, weights, subjects_, toy.drawn, toy.reports, toy.epoch).notes.get());
     for (std::uint32_t relay = 0; relay < subjects_.size(); relay += 7) {
       Explanation seen = again({relay});
       seen.finding = explainer({relay}).finding;
@@ -240,4 +240,4 @@ TEST_F(ProvingTest, FriendsWhoAreOutvotedAreSaidToBe) {
 
 }  // namespace
 }  // namespace proving_test
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -125,7 +125,7 @@ class DirectoryFeedTest(NetworkTest):
         nodes = [self.tor_relay() for _ in range(4)]
         self.routers += strangers(76)
         self.make_genesis("--valid-epochs", 100, epoch_seconds=3)
-        if released := os.environ.get("RELEASED_PROGRAMS"):  # It takes the edition, and is outvoted.
+        if released := os.environ.get("BRIDGE_PROGRAMS"):  # Release 0.4.0 takes the edition, and is outvoted.
             nodes[0].program = f"{released}/driftway-audit"
             self.start_on_version_4()
         told = self.publish().stderr

@@ -18,8 +18,8 @@ from known_bugs import promise
 from network import PROGRAM, PROGRAMS, ROOT, TRUST_FOUNDERS, NetworkTest, attempt, need, run, until
 
 UPGRADE_STEP = "Run release 0.4.0 until `status` shows version 4"
-RELEASED = Path(os.environ.get("RELEASED_PROGRAMS", "")).resolve() / "driftway-audit"
-needs_the_release = unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs a build of the last release")
+BRIDGE = Path(os.environ.get("BRIDGE_PROGRAMS", "")).resolve() / "driftway-audit"
+needs_the_release = unittest.skipUnless("BRIDGE_PROGRAMS" in os.environ, "it needs a build of release 0.4.0")
 
 
 def without_vast_circles(table):
@@ -203,7 +203,7 @@ class Rule5Test(Released):
 
     def test_a_study_of_version_5_keeps_its_standing(self):
         judged = self.judge_study()
-        self.assertNotIn("an older rule judged", judged.stderr)
+        self.assertIn("an older rule judged", judged.stderr)
         self.check_standing_is_kept(judged)
 
 
@@ -268,7 +268,7 @@ class UpgradedTest(Released):
         self.unpack("rule1.tar.xz", "./node-3/data")
         for home in self.homes[:3]:
             self.start(home, "--moved")
-        old = self.start(straggler, "--moved", program=RELEASED)
+        old = self.start(straggler, "--moved", program=BRIDGE)
         promise(until(lambda: self.get(f"{self.urls[3]}/v1/status").get("rules") == 4), "it did not catch up")
         old.terminate()
         old.wait()
@@ -335,7 +335,7 @@ class Rule3Test(Released):
     @needs_the_release
     def test_a_peer_that_shows_an_old_state_cannot_stop_a_new_node(self):
         self.move_clock(3600)
-        self.start(self.homes[0], "--moved", program=RELEASED)
+        self.start(self.homes[0], "--moved", program=BRIDGE)
         home, log = self.newcomer(), self.folder / "log"
         node = self.start(home, "--new", stderr=self.enterContext(log.open("w")))
         promise(until(lambda: "the network has version 3" in log.read_text()), "it does not say what it found")
@@ -378,14 +378,14 @@ class Rule1Test(Released):
         self.assertFalse((home / "data/log.sqlite").exists())
 
     @needs_the_release
-    def test_the_last_release_goes_on_from_the_folders_that_this_build_refused(self):
+    def test_release_0_4_goes_on_from_the_folders_that_this_build_refused(self):
         self.check_node_names_the_upgrade_step()
         for home in self.homes:
-            self.start(home, "--moved", program=RELEASED)
+            self.start(home, "--moved", program=BRIDGE)
         home = self.newcomer()
         stopped = attempt(PROGRAM, "node", "--config", home / "node.toml", "--new", env=self.back_then)
         promise(stopped.returncode == 1 and UPGRADE_STEP in stopped.stderr, "a new node did not stop")
-        self.start(home, program=RELEASED)
+        self.start(home, program=BRIDGE)
         self.await_verdict(self.last + 2, since=self.last + 2)
 
     def test_a_study_keeps_its_standing_and_is_told_of_the_new_rule(self):

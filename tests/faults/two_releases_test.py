@@ -13,6 +13,7 @@ from known_bugs import promise
 from network import PROGRAM, NetworkTest, attempt, need, run, until
 
 RELEASED = Path(os.environ.get("RELEASED_PROGRAMS", "")).resolve() / "driftway-audit"
+BRIDGE = Path(os.environ.get("BRIDGE_PROGRAMS", "")).resolve() / "driftway-audit"
 BUILDS = (RELEASED, PROGRAM)
 
 
@@ -22,11 +23,13 @@ def all_reach(nodes, epoch):
 
 @unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs a build of the last release")
 class TwoReleasesTest(NetworkTest):
-    def found(self, builds, *options):
+    def found(self, builds, *options, release=RELEASED, on_version_4=False):
         """The release makes all settings and the genesis, for the founders and the machines that there are already."""
-        with mock.patch("network.PROGRAM", RELEASED):
+        with mock.patch("network.PROGRAM", release):
             founders = [self.machine() for _ in builds]
             self.make_genesis("--term-epochs", 3, *options, epoch_seconds=4)
+        if on_version_4:
+            self.start_on_version_4()
         for node, build in zip(founders, builds, strict=True):
             node.program = build
             node.start("--new")
@@ -43,11 +46,11 @@ class TwoReleasesTest(NetworkTest):
         for node in nodes:
             promise("invalid message" not in node.log.read_text(), f"{node.name} closed a link")
 
-    def check_latecomers_learn_from(self, founding):
+    def check_latecomers_learn_from(self, founding, on_version_4=False):
         """Each build has a joiner, a follower that replays and one that skips."""
         with mock.patch("network.PROGRAM", RELEASED):
             late = [self.machine(relays, founder=False) for relays in (1, 1, 0, 0, 0, 0)]
-        founders = self.found([founding] * 4)
+        founders = self.found([founding] * 4, on_version_4=on_version_4)
         need(lambda: founders[0].epoch() >= 5, "some epochs")
         for index, node in enumerate(late):
             node.program = BUILDS[index % 2]
@@ -56,13 +59,24 @@ class TwoReleasesTest(NetworkTest):
             node.start("--new")
         promise(all_reach(late, 6), "a latecomer did not catch up")
         promise(all("skipped from" in node.log.read_text() for node in late[4:]), "none skipped")
-        promise(until(lambda: all(node.status().get("voting") for node in late[:2])), "a joiner got no vote")
+        gain = "voting" if on_version_4 else "enrolled_relays"  # Later versions give a newcomer no seat for days.
+        promise(until(lambda: all(node.status().get(gain) for node in late[:2])), f"a joiner has no {gain}")
         self.check_one_log(self.machines)
 
     def test_a_network_upgrades_node_by_node_and_a_node_can_go_back(self):
-        nodes = self.found([RELEASED] * 4)
-        old_client = [RELEASED, "fetch", "--checkpoint", self.genesis, "--state", self.folder / "client", "--all"]
-        for node, build in [*((node, PROGRAM) for node in nodes), (nodes[0], RELEASED)]:
+        self.check_upgrade_from(RELEASED)
+
+    def test_a_network_of_version_4_upgrades_node_by_node_and_a_node_can_go_back(self):
+        self.check_upgrade_from(RELEASED, on_version_4=True)
+
+    @unittest.skipUnless("BRIDGE_PROGRAMS" in os.environ, "it needs a build of release 0.4.0")
+    def test_a_network_of_release_0_4_upgrades_node_by_node_and_a_node_can_go_back(self):
+        self.check_upgrade_from(BRIDGE)
+
+    def check_upgrade_from(self, release, on_version_4=False):
+        nodes = self.found([release] * 4, release=release, on_version_4=on_version_4)
+        old_client = [release, "fetch", "--checkpoint", self.genesis, "--state", self.folder / "client", "--all"]
+        for node, build in [*((node, PROGRAM) for node in nodes), (nodes[0], release)]:
             node.stop()
             node.program = build
             node.start()
@@ -71,7 +85,7 @@ class TwoReleasesTest(NetworkTest):
             promise(all_reach(nodes, node.epoch()), "the log stalled")
             promise(run(*old_client, "--from", node.url).count("r0,") == 4, "the release's client failed")
         self.check_one_log(nodes)
-        for build, node in zip(BUILDS, (nodes[1], nodes[0]), strict=True):
+        for build, node in zip((release, PROGRAM), (nodes[1], nodes[0]), strict=True):
             run(build, "recompute", "--genesis", self.genesis, "--data", node.data, "--format", "summary")
 
     def upgrade(self, node):
@@ -80,19 +94,31 @@ class TwoReleasesTest(NetworkTest):
         node.start()
 
     def test_the_release_seals_the_switch_to_new_rules_and_goes_on_once_it_is_upgraded(self):
-        *upgraded, straggler = self.found([RELEASED] * 6, "--upgrade-notice-epochs", 2)
+        self.check_switch(RELEASED, 6)
+
+    def test_the_release_helps_a_network_of_version_4_through_both_switches(self):
+        self.check_switch(RELEASED, 6, on_version_4=True)
+
+    @unittest.skipUnless("BRIDGE_PROGRAMS" in os.environ, "it needs a build of release 0.4.0")
+    def test_release_0_4_seals_the_switch_to_version_5_and_goes_on_once_it_is_upgraded(self):
+        self.check_switch(BRIDGE, 5)
+
+    def check_switch(self, release, unknown_rules, on_version_4=False):
+        notice = ("--upgrade-notice-epochs", 2)
+        *upgraded, straggler = self.found([release] * 6, *notice, release=release, on_version_4=on_version_4)
         first = upgraded[0]
 
         def fetch_with_the_release(state):
             fetch = ["fetch", "--checkpoint", self.genesis, "--all", "--format", "json", "--from", first.url]
-            return json.loads(run(RELEASED, *fetch, "--state", self.folder / state))
+            return json.loads(run(release, *fetch, "--state", self.folder / state))
 
         fetch_with_the_release("client")
         for node in upgraded:
             self.upgrade(node)
             need(lambda node=node: node.status().get("voting"), "its vote")
         need(lambda: first.status()["upgrade"], "the notice")
-        promise(until(lambda: first.status()["rules"] == 5, 60), "the rules did not switch")
+        for rules in range(first.status()["rules"] + 1, unknown_rules + 1):
+            promise(until(lambda rules=rules: first.status()["rules"] == rules, 60), "the rules did not switch")
         starts = first.epoch() // 3 * 3
         promise(until(lambda: "upgrade" in straggler.status()["abstains_because"]), "the release did not halt")
         promise(all_reach(upgraded, starts + 3), "the log stalled")
@@ -117,7 +143,7 @@ class TwoReleasesTest(NetworkTest):
         with mock.patch("network.PROGRAM", RELEASED):
             replaying, skipping = late = [self.machine(0, founder=False) for _ in range(2)]
         founders = self.found([PROGRAM] * 4, "--upgrade-notice-epochs", 1)
-        need(lambda: founders[0].epoch() >= 6 and founders[0].status()["rules"] == 5, "epochs of the new rules")
+        need(lambda: founders[0].epoch() >= 6 and founders[0].status()["rules"] == 6, "epochs of the new rules")
         skipping.set("recent_epochs", 2)
         founders[3].stop()
         for node in (replaying, skipping, founders[3]):
@@ -130,7 +156,7 @@ class TwoReleasesTest(NetworkTest):
         promise(all_reach(self.machines, founders[0].epoch()), "a node did not catch up once it was upgraded")
         promise(until(lambda: founders[3].status().get("voting")), "it lost its vote")
 
-    def test_the_releases_client_follows_a_network_of_version_5_from_a_checkpoint(self):
+    def test_the_releases_client_follows_a_network_of_new_rules_from_a_checkpoint(self):
         node, *_ = self.launch(4, "--term-epochs", 2, epoch_seconds=3)
         checkpoint = self.folder / "checkpoint"
         run(PROGRAM, "checkpoint", "--genesis", self.genesis, "--node", node.url, "--out", checkpoint)
@@ -182,6 +208,12 @@ class TwoReleasesTest(NetworkTest):
 
     def test_latecomers_of_both_learn_from_this_build(self):
         self.check_latecomers_learn_from(PROGRAM)
+
+    def test_latecomers_of_both_get_seats_from_the_release_on_version_4(self):
+        self.check_latecomers_learn_from(RELEASED, on_version_4=True)
+
+    def test_latecomers_of_both_get_seats_from_this_build_on_version_4(self):
+        self.check_latecomers_learn_from(PROGRAM, on_version_4=True)
 
     def test_a_node_that_is_cut_off_or_paused_among_released_ones_serves_no_old_latest(self):
         nodes = self.found([PROGRAM, RELEASED, RELEASED, RELEASED])

@@ -14,7 +14,7 @@ from operators import PATIENCE_S, PROGRAM, PUBLIC_PORT, SEED, attempt, failure, 
 FIXTURES = Path(__file__).resolve().parent / "fixtures"
 EPOCHS = 8
 MEMBERS = ("ada", "ben", "cy", "eve")
-RELEASED = Path(os.environ.get("RELEASED_PROGRAMS", "")).resolve() / "driftway-audit"
+RELEASED = Path(os.environ.get("BRIDGE_PROGRAMS", "")).resolve() / "driftway-audit"
 
 
 class Format1(unittest.TestCase):
@@ -89,7 +89,7 @@ class Format1(unittest.TestCase):
         log = ("--genesis", self.genesis, "--data", self.folder / member / "data", "--format", "summary")
         return b"".join(attempt("recompute", *log, "--epoch", epoch).stdout for epoch in range(EPOCHS))
 
-    @unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs a build of the last release")
+    @unittest.skipUnless("BRIDGE_PROGRAMS" in os.environ, "it needs a build of release 0.4.0")
     def test_the_relaunched_network_seals_with_the_same_keys_and_settings_and_keeps_the_old_epochs(self) -> None:
         successor = self.relaunch()
         old_data = (self.folder / "ada/data").rename(self.folder / "ada/old-data")

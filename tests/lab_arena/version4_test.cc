@@ -1,4 +1,4 @@
-// The cases of the arena in which version 4 breaks its promise. version5_test.cc has the rule of today.
+// The cases of the arena in which version 4 breaks its promise. version6_test.cc has the rule of today.
 #include <gtest/gtest.h>
 
 #include "lab/arena/score.h"

@@ -22,7 +22,7 @@ DIALLERS = {
 
 def in_order(folder: Path) -> Iterator[Path]:
     script = (folder / "CMakeLists.txt").read_text()
-    commands = r"^ *(driftway_folders|driftway_library|add_library|add_executable|target_sources)\(([^)$]*)"
+    commands = r"^ *(driftway_(?:folders|library|fitted_rule)|add_library|add_executable|target_sources)\(([^)$]*)"
     for command, arguments in re.findall(commands, script, re.M):
         if command != "driftway_folders":
             yield folder
@@ -58,10 +58,10 @@ class LayoutTest(unittest.TestCase):
         system = r'#include ("(files|net|client/system)/|"base/clock|<(filesystem|thread|mutex|unistd))|system_entropy'
         self.assertEqual([file.name for file in core if re.search(system, file.read_text())], [])
 
-    def test_src_includes_only_rule_4_and_the_readers_of_old_formats_from_frozen(self) -> None:
+    def test_src_includes_only_rules_4_and_5_and_the_readers_of_old_formats_from_frozen(self) -> None:
         text = "".join(file.read_text() for file in [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cc")])
         folders = set(re.findall(r'^#include "frozen/(\w+)/', text, re.M))
-        self.assertLessEqual(folders, {"rule4", "locate", "standing", "format1", "format2"})
+        self.assertLessEqual(folders, {"rule4", "rule5", "locate", "standing", "format1", "format2"})
         self.assertEqual(set(re.findall(r'^#include "frozen/format1/(.*)"', text, re.M)), {"door.h"})
 
     def test_the_counters_with_help_texts_are_those_in_the_source(self) -> None:

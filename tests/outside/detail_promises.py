@@ -137,7 +137,8 @@ def fields(log: Sealed) -> None:
 
 def gauge(log: Sealed) -> None:
     """Nodes of release 0.4.0 count the directory's rows instead."""
-    last_released = max((each.got for each in log.record.exchanges if each.is_released), default=0)
+    is_old = min(log.rules.values(), default=5) < 5
+    last_released = max((each.got for each in log.record.exchanges if each.is_released and is_old), default=0)
     sizes = {NETWORK_SIZE, *(len(note.details["listed"]) for note in log.record.noted("directory"))}
     for epoch, size in log.sizes.items():
         holds = size == NETWORK_SIZE if log.close(epoch) > last_released + log.record.epoch_s else size in sizes

@@ -186,8 +186,8 @@ def lose_disk(net: Nodes, dice: Random) -> None:
                 node.start(dice.choice(["--recover", "--recover", "--new"]))
 
 
-def has_switched(net: Nodes) -> bool:
-    return any(node.seen.get("rules", 0) > RELEASED_RULES for node in net.hosts)
+def has_switched(net: Nodes, older: int = RELEASED_RULES) -> bool:
+    return any(node.seen.get("rules", 0) > older for node in net.hosts)
 
 
 def restore_backup(net: Nodes, dice: Random) -> None:

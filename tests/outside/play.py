@@ -12,7 +12,7 @@ from plays import PLAYS
 
 def main(name: str, seed: int, folder: Path) -> None:
     steps, shape = PLAYS[name]
-    released = os.environ.get("RELEASED_PROGRAMS")
+    released = os.environ.get("BRIDGE_PROGRAMS" if name == "old-genesis" else "RELEASED_PROGRAMS")
     os.chdir(folder)
     began = time.time()
     net = Nodes(folder, shape, seed, Path(released) / "driftway-audit" if released else None)

@@ -95,7 +95,7 @@ def after_a_loss(net: Nodes) -> Iterator[None]:
     lost, epoch_s = [*net.dice.sample(net.hosts[:-1], 3), net.hosts[-1]], net.shape.epoch_s
     dead = [relay["id"] for node in lost for relay in node.relays]
     if net.shape.first_rules:  # The base is then the last epoch of those rules.
-        need(lambda: m.has_switched(net), "the new rules")
+        need(lambda: m.has_switched(net, net.shape.first_rules), "the new rules")
     else:
         time.sleep(net.dice.uniform(0, net.shape.term_epochs * epoch_s))
     with net.fault("lost for good", lost, relays=dead):

@@ -1,12 +1,18 @@
-#include "rule/matrix.h"
+#include "fitted/matrix.h"
 
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "rule/weights.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 namespace matrix_test {
 namespace {
+
+using fitted::Batch;
+using fitted::kBatch;
+using fitted::Matrix;
+using fitted::vector_widths;
 
 // The first row and the first relay have the largest numbers that are allowed.
 template <std::size_t In, std::size_t Out>
@@ -42,4 +48,4 @@ TEST(Matrix, GivesThePlainSumsInEveryWidthOfVector) {
 
 }  // namespace
 }  // namespace matrix_test
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -3,7 +3,7 @@
 
 #include "tests/rule/toy.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 namespace proof_test {
 namespace {
 
@@ -556,4 +556,4 @@ TEST(Rejection, CatchesALiarWhoAddsNoDelay) {
 
 }  // namespace
 }  // namespace proof_test
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -4,9 +4,17 @@
 #include <functional>
 
 #include "base/random.h"
-#include "rule/rule5.h"
 
-namespace driftway::rule5 {
+// tests/vectors also plays it under a released rule.
+#if RULE_VERSION == 5
+#include "frozen/rule5/rule5.h"
+#define TOY_RULE rule5
+#else
+#include "rule/rule6.h"
+#define TOY_RULE rule6
+#endif
+
+namespace driftway::TOY_RULE {
 
 inline constexpr Claim kNewYork{{'U', 'S'}, {407, -740}};
 inline constexpr Claim kAshburn{{'U', 'S'}, {390, -775}};
@@ -126,4 +134,4 @@ class Toy {
   std::uint32_t seed_;
 };
 
-}  // namespace driftway::rule5
+}  // namespace driftway::TOY_RULE

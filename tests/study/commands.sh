@@ -123,7 +123,7 @@ grep -q "keep their standing" message
 epoch roster.csv
 (($(grep -cE ',verified,.*,1,[0-9]+,[0-9]+,[a-z-]+$' verdict.csv) >= 285))
 grep -qE "^'=liar,(rejected|unverified)," verdict.csv
-refuses "gone on to version 5" schedule --roster roster.csv --beacon "$beacon" --state third --rules 2
+refuses "gone on to version 6" schedule --roster roster.csv --beacon "$beacon" --state third --rules 2
 
 # Where most of the roster is near, version 4 calls claims proven.
 for number in {31..700}; do echo "DE-$number,DE,50.1,8.7"; done | tee -a truth.csv | cat honest.csv - >crowded.csv

@@ -4,7 +4,7 @@
 #include <bit>
 #include <cstdint>
 
-namespace driftway::rule5 {
+namespace driftway {
 
 inline constexpr std::uint32_t kDoubling = 1024;
 
@@ -20,4 +20,4 @@ constexpr std::uint32_t from_log_scale(std::uint32_t scaled) {
                                     kDoubling);
 }
 
-}  // namespace driftway::rule5
+}  // namespace driftway

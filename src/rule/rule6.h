@@ -1,4 +1,4 @@
-// Version 5 of the schedule and the verdict: pure functions, in integers, that give the same bytes on every machine.
+// Version 6 of the schedule and the verdict: pure functions, in integers, that give the same bytes on every machine.
 // docs/verdict.md states the rule. In the order in which to read them:
 //
 //   draw.h      who times whom
@@ -14,7 +14,7 @@
 
 #include "rule/hearing.h"
 
-namespace driftway::rule5 {
+namespace driftway::rule6 {
 
 struct Notes;
 
@@ -34,4 +34,4 @@ bool is_complete(const Schedule& schedule, const Measurements& measurements, std
 Judgement judge(const LatencyModel& model, const Weights& weights, std::span<const Subject> subjects, const Draw& drawn,
                 const Measurements& measurements, Epoch epoch);
 
-}  // namespace driftway::rule5
+}  // namespace driftway::rule6

@@ -2,26 +2,26 @@
 
 #include "files/whole_file.h"
 #include "rule/panels.h"
-#include "rule/rule5.h"
+#include "rule/rule6.h"
 #include "tests/attacks/setting.h"
 
 namespace driftway::attacks {
 
 // As version4.h.
-struct Version5 {
-  using Subject = rule5::Subject;
-  using Standing = rule5::Standing;
-  using Draw = rule5::Draw;
-  using Judgement = rule5::Judgement;
+struct Version6 {
+  using Subject = rule6::Subject;
+  using Standing = rule6::Standing;
+  using Draw = rule6::Draw;
+  using Judgement = rule6::Judgement;
 
-  static constexpr auto draw = rule5::draw;
+  static constexpr auto draw = rule6::draw;
 
   // ATTACK_WEIGHTS names a file to try in place of the shipped one.
   static Judgement judge(const LatencyModel& model, std::span<const Subject> subjects, const Draw& drawn,
                          const Measurements& measurements, Epoch epoch) {
     static const std::string kPath = setting("ATTACK_WEIGHTS");
-    static const auto kTried = kPath.empty() ? nullptr : rule5::Weights::from_file(bytes_of(read_file(kPath)));
-    return rule5::judge(model, kTried ? *kTried : rule5::Weights::shipped(), subjects, drawn, measurements, epoch);
+    static const auto kTried = kPath.empty() ? nullptr : rule6::Weights::from_file(bytes_of(read_file(kPath)));
+    return rule6::judge(model, kTried ? *kTried : rule6::Weights::shipped(), subjects, drawn, measurements, epoch);
   }
 
   static Standing founder(const Claim& claim) { return Standing::of_founder(claim.position); }
@@ -34,7 +34,7 @@ struct Version5 {
   static void unlist(Subject& subject) { subject.is_unlisted = true; }
 
   static void keep_pair(Subject& keeper, const Subject& partner, RoundTrip time) {
-    keeper.standing.panel.back() = {partner.standing.tag, rule5::time_code(time), rule5::time_code(time)};
+    keeper.standing.panel.back() = {partner.standing.tag, rule6::time_code(time), rule6::time_code(time)};
   }
 };
 

@@ -1,4 +1,4 @@
-// `rule5 schedule` and `rule5 judge` take the command line of driftway-audit's study commands.
+// `rule schedule` and `rule judge` take the command line of driftway-audit's study commands.
 #include "files/whole_file.h"
 #include "lab/arena/rules.h"
 #include "lab/commands.h"
@@ -9,7 +9,7 @@
 namespace driftway {
 namespace {
 
-struct Rule5Options {
+struct RuleOptions {
   std::string roster;
   std::string beacon;
   std::filesystem::path state;
@@ -18,13 +18,13 @@ struct Rule5Options {
   std::string rtts;
 };
 
-void run_rule5(const Rule5Options& options, bool judging) {
+void run_rule(const RuleOptions& options, bool judging) {
   const Notice note = [](std::string_view message) { write_notice(fmt::format("driftway-lab: {}\n", message)); };
   const StudyRoster roster = read_study_roster(options.roster, note);
   const arena::RuleChoice choice{.weights = arena::read_weights(options.weights)};
-  BuiltInRule rule(arena::kRule5, {}, choice.book());
+  BuiltInRule rule(kNewestRules, {}, choice.book());
   if (!options.model.empty()) rule.parameters.model = read_model(options.model);
-  const std::filesystem::path file = options.state / "rule5";
+  const std::filesystem::path file = options.state / "rule";
   if (exists(file)) rule.state = decode<BuiltInRule::State>(bytes_of(read_file(file)));
   const Schedule schedule = rule.schedule(roster, parse_beacon(options.beacon));
   if (!judging) return write_output(pairs_csv(roster, schedule));
@@ -41,9 +41,9 @@ void run_rule5(const Rule5Options& options, bool judging) {
 
 }  // namespace
 
-void add_rule5_commands(CLI::App& program) {
-  const auto options = std::make_shared<Rule5Options>();
-  CLI::App* group = program.add_subcommand("rule5", "Version 5 of the rule on the files of a study");
+void add_rule_commands(CLI::App& program) {
+  const auto options = std::make_shared<RuleOptions>();
+  CLI::App* group = program.add_subcommand("rule", "The newest rule on the files of a study");
   group->require_subcommand(1);
   for (const bool judging : {false, true}) {
     CLI::App* command = judging ? group->add_subcommand("judge", "Print the verdict as CSV, and begin the next epoch")
@@ -54,7 +54,7 @@ void add_rule5_commands(CLI::App& program) {
     command->add_option("--model", options->model, "Output of driftway-audit fit");
     command->add_option("--weights", options->weights, "Output of lab.train");
     if (judging) command->add_option("--rtts", options->rtts, "CSV of from,to,rtt_ms")->required();
-    command->callback([options, judging] { run_rule5(*options, judging); });
+    command->callback([options, judging] { run_rule(*options, judging); });
   }
 }
 

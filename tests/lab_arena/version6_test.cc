@@ -7,7 +7,7 @@
 #include "tests/support/known_bug.h"
 
 namespace driftway::arena {
-namespace version5_test {
+namespace version6_test {
 namespace {
 
 constexpr std::uint64_t kLaterSeed = 3'100'000;
@@ -63,9 +63,9 @@ constexpr Played kPlayed[] = {
      .settings = "after=0 struck=0.29 struck-by=mute struck-in=anywhere"},
 };
 
-class Version5 : public ::testing::TestWithParam<Played> {};
+class Version6 : public ::testing::TestWithParam<Played> {};
 
-TEST_P(Version5, IsAsAccurateAsPromisedButForKnownBugs) {
+TEST_P(Version6, IsAsAccurateAsPromisedButForKnownBugs) {
   const Played& played = GetParam();
   const Score result = score({.family = std::string(played.family),
                               .seed = played.seed,
@@ -93,7 +93,7 @@ TEST_P(Version5, IsAsAccurateAsPromisedButForKnownBugs) {
   *out << played.family << '-' << played.seed << '-' << played.relays << (played.settings.empty() ? "" : "-set");
 }
 
-INSTANTIATE_TEST_SUITE_P(Arena, Version5, ::testing::ValuesIn(kPlayed));
+INSTANTIATE_TEST_SUITE_P(Arena, Version6, ::testing::ValuesIn(kPlayed));
 
 bool reaches(const Claim& claim, Kilometres within, Country country) {
   const Land& land = Land::for_search(within);
@@ -124,5 +124,5 @@ TEST(Arena, PlaysEveryUsualFamily) {
 }
 
 }  // namespace
-}  // namespace version5_test
+}  // namespace version6_test
 }  // namespace driftway::arena

@@ -1,4 +1,4 @@
-#include "rule/matrix.h"
+#include "fitted/matrix.h"
 
 #include <cstring>
 
@@ -8,7 +8,7 @@
 #include <arm_neon.h>
 #endif
 
-namespace driftway::rule5 {
+namespace driftway::fitted {
 namespace {
 
 // Each lane of `sums` gains the two products of the 16-bit halves of `a` and `b`. g++ finds these instructions only in
@@ -92,4 +92,4 @@ std::span<const std::size_t> vector_widths() {
   multiply_in<Lanes4>(strips, inputs, sums);
 }
 
-}  // namespace driftway::rule5
+}  // namespace driftway::fitted

@@ -1,6 +1,6 @@
 """Rewrites the list of expected failures in known_bugs_test.cc, after a change to the proof or the weights.
 
-    python3 tests/attacks/version5/relist.py build/tests/attacks5_test
+    python3 tests/attacks/version6/relist.py build/tests/attacks6_test
 
 A scenario that still fails stays under its bug. One that is new to the list needs a bug: `--as SCENARIO=BUG`, where
 SCENARIO may be a pattern with `*`. With `--weights FILE` it only prints what would fail.
@@ -18,7 +18,7 @@ from pathlib import Path
 
 LIST = Path(__file__).with_name("known_bugs_test.cc")
 HEAD = """// The scenarios that version 5 fails with the shipped weights, by bug. relist.py writes this.
-#include "tests/attacks/version5/known_bugs.h"
+#include "tests/attacks/version6/known_bugs.h"
 
 namespace driftway::attacks {
 namespace known_bugs_test {

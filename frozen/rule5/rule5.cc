@@ -1,9 +1,9 @@
-#include "rule/rule5.h"
+#include "frozen/rule5/rule5.h"
 
 #include <algorithm>
 
-#include "rule/findings.h"
-#include "rule/panels.h"
+#include "frozen/rule5/findings.h"
+#include "frozen/rule5/panels.h"
 
 namespace driftway::rule5 {
 

@@ -2,10 +2,11 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
-#include "rule/weights.h"
+#include "fitted/layer.h"
 
-namespace driftway::rule5 {
+namespace driftway::fitted {
 
 inline constexpr std::size_t kBatch = 16;  // So many relays pass through a layer while it is in the nearest cache.
 template <typename T>
@@ -50,4 +51,4 @@ class Matrix {
   std::vector<Strip> strips_{kRoom / Strip::kOutputs * In / 2};
 };
 
-}  // namespace driftway::rule5
+}  // namespace driftway::fitted

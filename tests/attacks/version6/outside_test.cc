@@ -1,7 +1,7 @@
 // What journal/rule-5-attacked.md found open, on drawn routes. The liars' friends have real machines near the claims.
 #include <gtest/gtest.h>
 
-#include "tests/attacks/version5/tor_like.h"
+#include "tests/attacks/version6/tor_like.h"
 
 namespace driftway::attacks {
 namespace outside_test {

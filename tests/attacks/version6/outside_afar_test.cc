@@ -1,9 +1,10 @@
 // Attacks from journal/rule-5-attacked.md that the proof must stop by itself, so none of these depends on the weights.
 #include <gtest/gtest.h>
 
+#include "frozen/rule5/inherit.h"
 #include "rule/inherit.h"
 #include "tests/attacks/version4.h"
-#include "tests/attacks/version5/tor_like.h"
+#include "tests/attacks/version6/tor_like.h"
 
 namespace driftway::attacks {
 namespace outside_afar_test {
@@ -47,9 +48,9 @@ TEST(Adversary, TheSwitchAnchorsNobodyWhereItsOperatorHadNoMachine) {
   const Relays liars = before.hide(before.add(4, kMunich), kLuxembourg);
   before.run(2 * kSettlingEpochs);
   ASSERT_GT(before.verified(liars), 0);
-  const std::vector<rule5::Subject> after = rule5::inherited(before.subjects);
+  const std::vector<rule6::Subject> after = rule6::inherited(rule5::inherited(before.subjects));
   const auto holds_the_machine = [&](std::uint32_t relay) {
-    const std::optional<rule5::Anchor>& anchor = after[relay].standing.record.anchor;
+    const std::optional<rule6::Anchor>& anchor = after[relay].standing.record.anchor;
     return !anchor || distance(anchor->centre, kLuxembourg.position).value <= anchor->radius_km;
   };
   KNOWN_BUG("the-switch-anchors-small-lies", std::ranges::all_of(liars, holds_the_machine));
@@ -62,7 +63,7 @@ std::ptrdiff_t percent_of_americans_proved(std::size_t percent) {
   const auto is_american = [&](std::uint32_t relay) {
     return world.network.subjects[relay].claim.position.longitude_tenths < -300;
   };
-  const rule5::Towns towns = rule5::Towns::of(world.network.subjects);
+  const rule6::Towns towns = rule6::Towns::of(world.network.subjects);
   std::map<std::uint32_t, std::vector<TorLike::Place>> hosts_by_town;
   for (const std::uint32_t relay : honest | std::views::filter(is_american))
     hosts_by_town[towns.town_of[relay]].push_back(world.host_of(relay));

@@ -1,10 +1,11 @@
-// Prints digests of version 5's schedules, verdicts and standings, which must be version5.txt on every machine. The
-// argument is the number of threads. The weights are random, so that a refit leaves this alone.
+// Prints digests of the schedules, verdicts and standings of RULE_VERSION, 5 or later, which must be that version's
+// file on every machine. The argument is the number of threads. The weights are random, so that a refit leaves this
+// alone.
 #include "base/parallel.h"
 #include "geo/places.h"
 #include "tests/rule/toy.h"
 
-namespace driftway::rule5 {
+namespace driftway::TOY_RULE {
 namespace {
 
 // Towns all over the world, with slow lines, liars, lost probes and both address families.
@@ -34,11 +35,11 @@ Digest digest_of_a_rough_world(const Weights& weights) {
 }
 
 }  // namespace
-}  // namespace driftway::rule5
+}  // namespace driftway::TOY_RULE
 
 int main(int count, char** arguments) {
   using namespace driftway;
   loop_threads = count > 1 ? std::stoul(arguments[1]) : 1;
-  for (const auto& weights : rule5::hostile_weights() | std::views::drop(1))
-    fmt::print("{}\n", to_hex(rule5::digest_of_a_rough_world(*weights)));
+  for (const auto& weights : TOY_RULE::hostile_weights() | std::views::drop(1))
+    fmt::print("{}\n", to_hex(TOY_RULE::digest_of_a_rough_world(*weights)));
 }

@@ -1,7 +1,7 @@
 // Attacks that were made for version 5, with its code and weights in hand. Each is on a running network.
 #include <gtest/gtest.h>
 
-#include "tests/attacks/version5/tor_like.h"
+#include "tests/attacks/version6/tor_like.h"
 
 namespace driftway::attacks {
 namespace adversary_test {

@@ -1,5 +1,5 @@
 // The scenarios that version 5 fails with the shipped weights, by bug. relist.py writes this.
-#include "tests/attacks/version5/known_bugs.h"
+#include "tests/attacks/version6/known_bugs.h"
 
 namespace driftway::attacks {
 namespace known_bugs_test {

@@ -1,5 +1,5 @@
 // Attacks that broke earlier drafts of version 5, on a network like the real one. Each holds it to the promise.
-#include "tests/attacks/version5/tor_like.h"
+#include "tests/attacks/version6/tor_like.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+driftway_fitted_rule(rule5 5)

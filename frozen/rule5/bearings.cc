@@ -1,0 +1,67 @@
+#include "frozen/rule5/bearings.h"
+
+#include <memory>
+
+#include "base/parallel.h"
+
+namespace driftway::rule5 {
+namespace {
+
+constexpr std::uint16_t kVoiceForAParty = scoring::Rivals::kFullVoice / 8;  // Its pairs share their routes.
+constexpr Ticks kSlowestVoter = 7 * kMs;
+
+class Voters {
+ public:
+  Voters(const Evidence& evidence, std::span<const Footing> footings)
+      : evidence_(evidence), centres_(map_indices(evidence.size(), [&](std::uint32_t relay) -> const Point* {
+          const Footing& footing = footings[relay];
+          const bool votes = evidence.may_speak(relay) && !footing.in_doubt() && footing.line <= kSlowestVoter;
+          return votes ? &centre_of(relay) : nullptr;
+        })) {}
+
+  void vote_on(std::uint32_t relay, std::uint16_t voice, scoring::Tally& tally) const {
+    for (const Timing timing : evidence_.timings_of(relay, {kNextTownKm, scoring::kRegion.value - 1})) {
+      if (centres_[timing.partner] == nullptr || !timing.theirs.asked()) continue;
+      tally.add(scoring::Offset::between(centre_of(relay), *centres_[timing.partner], {timing.km}),
+                timing.theirs.unmarked().units, voice);
+    }
+  }
+
+ private:
+  const Point& centre_of(std::uint32_t relay) const { return evidence_.draw.towns.centres[evidence_.town_of(relay)]; }
+
+  const Evidence& evidence_;
+  std::vector<const Point*> centres_;  // By relay: its town's, if it has a vote.
+};
+
+}  // namespace
+
+std::vector<std::int16_t> own_bearings(const Evidence& evidence, std::span<const Footing> footings) {
+  const Voters voters(evidence, footings);
+  return map_indices(evidence.size(), [&](std::uint32_t relay) {
+    scoring::Tally tally(evidence.rivals);
+    voters.vote_on(relay, scoring::Rivals::kFullVoice, tally);
+    return static_cast<std::int16_t>(tally.proof());
+  });
+}
+
+// Relays are taken in the roster's order, in which their pairs lie in memory.
+std::vector<std::int16_t> party_bearings(const Evidence& evidence, std::span<const Footing> footings) {
+  const Voters voters(evidence, footings);
+  const auto party_of = [&](std::uint32_t relay) {
+    return 2 * evidence.town_of(relay) + (footings[relay].estranged ? 1 : 0);
+  };
+  std::vector<std::unique_ptr<scoring::Tally>> tallies(2 * std::size_t{evidence.draw.towns.size()});
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    if (!evidence.may_speak(relay) || !footings[relay].has_good_line()) continue;
+    auto& tally = tallies[party_of(relay)];
+    if (!tally) tally = std::make_unique<scoring::Tally>(evidence.rivals);
+    voters.vote_on(relay, kVoiceForAParty, *tally);
+  }
+  const std::vector shares = map_indices(tallies.size(), [&](std::uint32_t party) {
+    return static_cast<std::int16_t>(tallies[party] ? tallies[party]->proof() : 0);
+  });
+  return map_indices(evidence.size(), [&](std::uint32_t relay) { return shares[party_of(relay)]; });
+}
+
+}  // namespace driftway::rule5

@@ -1,0 +1,208 @@
+#include "frozen/rule5/findings.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <map>
+
+#include "base/parallel.h"
+#include "fitted/widest.h"
+#include "frozen/locate/locate_land.h"
+#include "frozen/locate/locate_position.h"
+#include "frozen/locate/locate_region.h"
+#include "frozen/rule5/bearings.h"
+#include "geo/country_set.h"
+
+namespace driftway::rule5 {
+namespace {
+
+constexpr std::int32_t kRoundingKm = 16;  // What rounding two positions to the grid can add to their distance.
+constexpr std::size_t kMostSightings = 32;
+
+template <typename T>
+using ByPartner = boost::container::small_vector<T, kMostPartners>;
+
+// The quickest pairs with believed witnesses, fastest first. The k witnesses of one town share their routes, and weigh
+// √k.
+DRIFTWAY_WIDEST ByPartner<Sighting> sightings_of(const Hearing& hearing, std::span<const Point> points,
+                                                 std::uint32_t relay) {
+  const auto timings = hearing.evidence.timings_of(relay);
+  constexpr std::size_t kLanes = 16;
+  // The time, and then the witness's place among the partners.
+  boost::container::small_vector<std::uint32_t, kMostPartners + kLanes> keys(timings.size() + kLanes, UINT32_MAX);
+  std::size_t heard = 0;
+  for (std::uint32_t column = 0; const Timing timing : timings) {
+    keys[heard] = std::uint32_t{timing.slower().units} << 16 | column++;
+    const bool is_sound = timing.theirs.answered() && (timing.own.answered() || !timing.beats_light());
+    heard += is_sound && hearing.proof.is_believed(timing.partner) ? 1 : 0;
+  }
+  keys[heard] = UINT32_MAX;
+  if (heard > kMostPartners) {
+    std::ranges::nth_element(keys, keys.begin() + kMostSightings);
+    heard = kMostSightings;
+  }
+  // For so few, counting the lesser keys in vector code is several times as quick as a sort.
+  std::array<std::uint32_t, kMostSightings + 1> ranked;
+  const std::span padded(keys.data(), (heard + kLanes - 1) / kLanes * kLanes);
+  for (const std::uint32_t key : padded.first(heard)) {
+    std::uint32_t rank = 0;
+    for (const std::uint32_t other : padded) rank += other < key ? 1 : 0;
+    ranked[std::min<std::size_t>(rank, kMostSightings)] = key;
+  }
+  std::array<std::uint32_t, kMostSightings> towns;
+  towns.fill(UINT32_MAX);
+  ByPartner<Sighting> sightings;
+  for (const std::uint32_t key : std::span(ranked).first(std::min(heard, kMostSightings))) {
+    const std::uint32_t witness = timings[key & UINT16_MAX].partner;
+    towns[sightings.size()] = hearing.evidence.town_of(witness);
+    sightings.push_back({points[witness], {static_cast<std::uint16_t>(key >> 16)}});
+  }
+  static const auto kVoices = map_indices(kMostSightings, [](std::uint32_t others) -> std::uint16_t {
+    return square_root(square(Sighting::kFullVoice) / (others + 1));
+  });
+  for (std::size_t rank = 0; rank < sightings.size(); ++rank) {
+    std::uint32_t alike = 0;
+#pragma GCC unroll 2
+    for (std::size_t other = 0; other < kMostSightings; ++other) alike += towns[other] == towns[rank] ? 1 : 0;
+    sightings[rank].voice = kVoices[alike - 1];
+  }
+  return sightings;
+}
+
+Reason reason_of(const Hearing& hearing, std::uint32_t relay) {
+  if (const std::optional<Reason> bar = hearing.evidence.bar(relay)) return *bar;
+  if (hearing.passes(relay)) return Reason::kSupported;
+  if (hearing.records[relay].proof_left > 0 || hearing.proof.footing(relay).is_contested()) return Reason::kContested;
+  const auto can_tell = [&](const Timing& timing) { return hearing.proof.is_believed(timing.partner); };
+  return std::ranges::any_of(hearing.evidence.timings_of(relay, kNear), can_tell) ? Reason::kInconclusive
+                                                                                  : Reason::kTooFewWitnesses;
+}
+
+// From even odds at a half, to 0 or 1 at log odds of 8.
+std::uint8_t score_of(const Hearing& hearing, std::uint32_t relay) {
+  if (hearing.evidence.bar(relay) || !hearing.is_proved(relay)) return 0;
+  return std::clamp(50 + hearing.opinions[relay][0] * 50 / 2048, 0, 100);
+}
+
+bool is_from_other_place(const Hearing& hearing, std::uint32_t relay, const Timing& timing) {
+  return timing.km > kNextTownKm && hearing.proof.within_km(relay, timing) <= kProofKm;
+}
+
+// By town: other places prove one of its believed witnesses. No other town can give a better basis than it has itself.
+std::vector<bool> proved_towns(const Hearing& hearing) {
+  const Evidence& evidence = hearing.evidence;
+  std::vector<bool> proved(evidence.draw.towns.size());
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    if (proved[evidence.town_of(relay)] || !hearing.proof.is_believed(relay)) continue;
+    proved[evidence.town_of(relay)] = std::ranges::any_of(evidence.timings_of(relay, kNear), [&](const Timing& timing) {
+      return is_from_other_place(hearing, relay, timing);
+    });
+  }
+  return proved;
+}
+
+// By relay: it has a good line, and belongs to a main party that believed witnesses elsewhere place. One relay has too
+// few pairs with other places to be proved by them every hour.
+std::vector<bool> placed_with_party(const Hearing& hearing) {
+  constexpr std::int16_t kLeastBearing = 200;  // More than the colluders' share.
+  const std::vector footings = map_indices(hearing.evidence.size(), [&](std::uint32_t relay) {
+    Footing footing = hearing.proof.footing(relay);
+    footing.estranged |= !hearing.is_believed(relay);
+    return footing;
+  });
+  const std::vector<std::int16_t> bearings = party_bearings(hearing.evidence, footings);
+  std::vector<bool> placed(footings.size());
+  for (std::size_t relay = 0; relay < placed.size(); ++relay)
+    placed[relay] = bearings[relay] >= kLeastBearing && !footings[relay].estranged && footings[relay].has_good_line();
+  return placed;
+}
+
+// A relay that stands on an earlier epoch's proof has no basis in this one.
+void state_support(const Hearing& hearing, const std::vector<bool>& proved, bool is_placed, std::uint32_t relay,
+                   Finding& finding) {
+  finding.within_km = kFarthest.value;
+  if (!hearing.proof.proves(relay)) return;
+  ByPartner<std::int32_t> bounds;
+  for (const Timing timing : hearing.evidence.timings_of(relay, kNear)) {
+    const std::int32_t within = hearing.proof.within_km(relay, timing);
+    if (within > kProofKm) continue;
+    bounds.push_back(within);
+    const bool is_outside = timing.km > kNextTownKm && proved[hearing.evidence.town_of(timing.partner)];
+    finding.basis = std::max(finding.basis, is_outside || is_placed ? Basis::kOtherPlaces : Basis::kOwnTown);
+    finding.margin += within <= kFirstProofKm ? 1 : 0;
+  }
+  const auto fifth = bounds.begin() + std::ssize(bounds) / 5;  // More than the colluders' share.
+  std::ranges::nth_element(bounds, fifth);
+  finding.within_km = *fifth <= 250 ? 250 : *fifth <= 500 ? 500 : kFalseKm;
+  finding.margin = (finding.margin + 4) / 5;
+}
+
+// A row must not contradict itself. So `within_km` holds the estimate, and the circle any claim that is not disproved.
+void reconcile(const Claim& claim, Finding& finding) {
+  if (!finding.estimate || finding.status == Status::kRejected || finding.reason == Reason::kOtherCountry) return;
+  const std::int32_t apart = distance(finding.estimate->position, claim.position).value;
+  std::int32_t radius = std::max<std::int32_t>(finding.estimate->radius_km, apart + kRoundingKm);
+  if (finding.status == Status::kVerified) {
+    while (finding.within_km < apart)
+      finding.within_km = finding.within_km < kFalseKm ? 2 * finding.within_km : kFarthest.value;
+    if (finding.within_km > kFalseKm) std::tie(finding.basis, finding.margin) = std::pair{Basis::kNone, 0};
+    radius = std::min(radius, apart + finding.within_km);
+    if (finding.basis < Basis::kOtherPlaces)
+      finding.countries.clear();  // Liars who hold a town place each other there.
+  } else if (!leaves_possible(finding.countries, claim.country)) {
+    finding.countries.insert(std::ranges::lower_bound(finding.countries, claim.country), claim.country);
+  }
+  finding.estimate->radius_km = std::min(radius, kFarthest.value);
+}
+
+// No row lists a country beyond its `within_km`. Many relays make one claim, so each is looked up once.
+void drop_far_countries(std::span<const Subject> subjects, std::vector<Finding>& findings) {
+  std::map<std::pair<Position, Kilometres>, CountrySet> nearby;
+  for (std::size_t relay = 0; relay < findings.size(); ++relay) {
+    const Claim& claim = subjects[relay].claim;
+    const Kilometres radius{findings[relay].within_km};
+    if (findings[relay].basis < Basis::kOtherPlaces) continue;
+    const auto [entry, is_new] = nearby.try_emplace({claim.position, radius});
+    CountrySet& countries = entry->second;
+    if (is_new) {
+      const Land& land = Land::for_search(radius);
+      const auto add = [&](const Land::Patch& patch) {
+        for (const Country country : patch.countries) countries.add(country);
+      };
+      for (const Land::Patch& patch : land.touching(point_at(claim.position), radius)) add(patch);
+      for (const Land::Patch* patch : land.outskirts_touching(point_at(claim.position), radius)) add(*patch);
+    }
+    std::erase_if(findings[relay].countries,
+                  [&](Country each) { return each != claim.country && !countries.has(each); });
+  }
+}
+
+}  // namespace
+
+std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& hearing) {
+  const PositionEstimator estimator(model);
+  const RegionFinder finder(model, RegionFinder::Search::kTownsAndOutskirts);
+  const std::span subjects = hearing.evidence.subjects;
+  const auto points =
+      map_indices(subjects.size(), [&](std::uint32_t relay) { return point_at(subjects[relay].claim.position); });
+  const std::vector<bool> proved = proved_towns(hearing);
+  const std::vector<bool> placed = placed_with_party(hearing);
+  std::vector<Finding> findings = map_indices(subjects.size(), [&](std::uint32_t relay) {
+    Finding finding{.reason = reason_of(hearing, relay), .score_percent = score_of(hearing, relay)};
+    if (const ByPartner<Sighting> found = sightings_of(hearing, points, relay); !found.empty()) {
+      const std::span sightings(found.data(), found.size());
+      Location location = finder.around(estimator.estimate(sightings), sightings);
+      finding.estimate = location.estimate;
+      finding.countries = std::move(location.countries);
+    }
+    if (finding.reason == Reason::kSupported && !leaves_possible(finding.countries, subjects[relay].claim.country))
+      finding.reason = Reason::kOtherCountry;
+    finding.status = status_of(finding.reason);
+    if (finding.status == Status::kVerified) state_support(hearing, proved, placed[relay], relay, finding);
+    reconcile(subjects[relay].claim, finding);
+    return finding;
+  });
+  drop_far_countries(subjects, findings);
+  return findings;
+}
+
+}  // namespace driftway::rule5

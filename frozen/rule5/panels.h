@@ -1,0 +1,18 @@
+// What is remembered of the kept pairs.
+#pragma once
+
+#include "frozen/rule5/evidence.h"
+
+namespace driftway::rule5 {
+
+// A time in one byte, in steps of about 3%.
+std::uint8_t time_code(RoundTrip time);
+Ticks time_of_code(std::uint8_t code);
+
+// What the relay knew of the partner that is now in this slot.
+Slot remembered(const Evidence& evidence, std::uint32_t relay, std::size_t slot);
+
+// By relay: its standing, with its age, tag and panel as this epoch leaves them.
+std::vector<Standing> aged_standings(const Evidence& evidence);
+
+}  // namespace driftway::rule5

@@ -1,0 +1,37 @@
+// Version 5 of the schedule and the verdict: pure functions, in integers, that give the same bytes on every machine.
+// It is released, so no result may change. In the order in which to read them:
+//
+//   draw.h      who times whom
+//   evidence.h  the reports, and who is offline or rejected
+//   dissent.h   who is at odds with its town; bearings.h is what other towns say of that
+//   proof.h     the proof by timing, which admits
+//   network.h   the fitted part, which may only refuse; inputs.h is what it sees
+//   hearing.h   the two together; families.h is which addresses they vouch for
+//   findings.h  the verdict's fields
+#pragma once
+
+#include <memory>
+
+#include "frozen/rule5/hearing.h"
+
+namespace driftway::rule5 {
+
+struct Notes;
+
+struct Judgement {
+  bool complete = false;               // False if too few relays were measured to judge by.
+  std::vector<Finding> findings;       // By relay. Empty if not complete, as is the next.
+  std::vector<Families> vouched;       // The addresses on which its claim is verified.
+  std::vector<Standing> standings;     // For the next epoch. Unchanged if not complete.
+  std::shared_ptr<const Notes> notes;  // For explain(). Null if not complete.
+};
+
+// Whether over half of the relays that are expected report answers from a quarter of their partners. Without
+// `subjects`, all are expected.
+bool is_complete(const Schedule& schedule, const Measurements& measurements, std::span<const Subject> subjects = {});
+
+// `drawn` is draw() of these subjects.
+Judgement judge(const LatencyModel& model, const Weights& weights, std::span<const Subject> subjects, const Draw& drawn,
+                const Measurements& measurements, Epoch epoch);
+
+}  // namespace driftway::rule5

@@ -1,0 +1,2 @@
+driftway_library(fitted)
+driftway_vectorise(driftway_fitted)

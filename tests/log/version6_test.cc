@@ -1,0 +1,60 @@
+#include "log/version6.h"
+
+#include <gtest/gtest.h>
+
+#include "log/replay.h"
+#include "tests/log/chain.h"
+
+namespace driftway::testing {
+namespace version6_test {
+namespace {
+
+// Every relay reports, and signals version 6.
+Outcome close_ready(Chain& chain) {
+  Body body = chain.body();
+  for (Part& report : body[Section::kReports]) report = chain.report(report.slot, Microseconds{900}, {6});
+  return chain.close(body);
+}
+
+TEST(Version6, TakesOverFromEitherReleasedVersionWithEveryRelaysStanding) {
+  for (const RuleVersion launched_on : {RuleVersion{4}, RuleVersion{5}}) {
+    Chain chain(small_genesis(20, 4, launched_on));
+    while (chain.context->state.rules < RuleVersion{6}) close_ready(chain);
+    const Epoch first = chain.context->epoch();
+    const Outcome outcome = close_ready(chain);
+    const auto findings = decode<Verdict>(outcome.verdict).findings;
+    ASSERT_EQ(findings.size(), 20);
+    for (const Finding& finding : findings) EXPECT_EQ(finding.since, Epoch{1});
+    EXPECT_EQ(outcome.next.weights, rule6::Weights::name_of(rule6::Weights::shipped_file()));
+    EXPECT_EQ(recompute(chain.network, chain.archive, first).statement, outcome.statement);
+  }
+}
+
+// Its memory is still version 5's, and its tag may have gone to another relay.
+TEST(Version6, ARelayThatWasAwayAtTheSwitchIsAWitnessWithNoOldProofOrTag) {
+  Chain chain(small_genesis(20, 4, {5}));
+  for (int epoch = 0; epoch < 3; ++epoch) chain.close();
+  chain.close(chain.body_with({chain.change(key_of(0), {Departure{description_of(0).id}})}));
+  while (chain.context->state.rules < RuleVersion{6}) close_ready(chain);
+  chain.close(chain.body_with({chain.change(key_of(0), {Enrolment::of(key_of(0), description_of(0))})}));
+  const std::vector<rule6::Subject> subjects = rule6::subjects_of(chain.context->subjects());
+  EXPECT_TRUE(subjects.at(0).standing.record.witness);
+  EXPECT_EQ(subjects.at(0).standing.record.proof_left, 0);
+  EXPECT_EQ(subjects.at(0).standing.tag, 0);
+  EXPECT_NE(subjects.at(1).standing.tag, 0);
+}
+
+TEST(Version6, TheLogCarriesTheRulesDrawWhole) {
+  Chain chain(small_genesis(20, 4, {6}));
+  for (int epoch = 0; epoch < 4; ++epoch) chain.close();
+  const std::vector<rule6::Subject> subjects = rule6::subjects_of(chain.context->subjects());
+  const auto bytes = [](const rule6::Draw& draw) {
+    return encode(draw.schedule, draw.panels, draw.strangers, draw.towns.town_of);
+  };
+  EXPECT_EQ(bytes(rule6::draw_of(chain.context->draw, subjects)),
+            bytes(rule6::draw(subjects, chain.context->state.beacon)));
+}
+
+}  // namespace
+}  // namespace version6_test
+}  // namespace driftway::testing
