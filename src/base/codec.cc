@@ -3,6 +3,7 @@
 namespace driftway {
 namespace {
 
+// A short input gets less than its budget. These two decide which parts of a block are valid, so they may not change.
 constexpr std::size_t kMemoryPerInputByte = 48;
 constexpr std::size_t kMemoryAllowanceBytes = 1 << 20;
 constexpr int kMostCountBits = 35;
@@ -14,8 +15,10 @@ void Writer::count(std::uint64_t value) {
   bytes_.push_back(static_cast<std::uint8_t>(value));
 }
 
-Reader::Reader(ByteView bytes)
-    : rest_(bytes), memory_left_(kMemoryAllowanceBytes + kMemoryPerInputByte * bytes.size()) {}
+Reader::Reader(ByteView bytes, Budget budget)
+    : rest_(bytes),
+      memory_left_(std::min<std::uint64_t>(kMemoryAllowanceBytes + std::uint64_t{kMemoryPerInputByte} * bytes.size(),
+                                           budget.extra_bytes + bytes.size())) {}
 
 std::uint64_t Reader::count() {
   std::uint64_t value = 0;

@@ -77,10 +77,19 @@ class Writer {
   Bytes bytes_;
 };
 
-// Every method throws Invalid on bytes that no Writer produces.
+// How much more memory a decoded value may take than its encoding does. Whoever receives the bytes chooses it, and no
+// count among them can raise it. So to bound a download is to bound its decoding, in memory and in time.
+struct Budget {
+  std::size_t extra_bytes = 0;
+};
+// Enough for a block or a verdict of the largest roster. A type that needs more has a `static constexpr Budget
+// kBudget`.
+inline constexpr Budget kOrdinaryBudget{32 << 20};
+
+// Every method throws Invalid on bytes that no Writer produces, and once the budget is spent.
 class Reader {
  public:
-  explicit Reader(ByteView bytes);
+  explicit Reader(ByteView bytes, Budget budget = kOrdinaryBudget);
 
   ByteView raw(std::size_t size) {
     require(size <= rest_.size(), "the bytes end too early");
@@ -89,7 +98,7 @@ class Reader {
     return taken;
   }
   std::uint64_t count();
-  void charge(std::size_t memory_bytes);  // Keeps a short input from claiming much memory.
+  void charge(std::size_t memory_bytes);  // Takes it out of the budget.
   bool is_at_end() const { return rest_.empty(); }
   void finish() const { require(rest_.empty(), "bytes follow the end of the value"); }
 
@@ -182,11 +191,20 @@ Bytes encode(const Values&... values) {
 }
 
 template <typename T>
-T decode(ByteView bytes) {
-  Reader reader(bytes);
+T decode_within(Budget budget, ByteView bytes) {
+  Reader reader(bytes, budget);
   T value = reader.get<T>();
   reader.finish();
   return value;
+}
+
+template <typename T>
+T decode(ByteView bytes) {
+  if constexpr (requires { T::kBudget; }) {
+    return decode_within<T>(T::kBudget, bytes);
+  } else {
+    return decode_within<T>(kOrdinaryBudget, bytes);
+  }
 }
 
 }  // namespace driftway

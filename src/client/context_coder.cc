@@ -15,7 +15,8 @@ constexpr int kTopByteShift = 24;
 
 }  // namespace
 
-ContextCoder::ContextCoder(Reader& from) : read_(std::byteswap(from.get<std::uint32_t>())), reader_(&from) {}
+ContextCoder::ContextCoder(Reader& from, std::size_t most_bits)
+    : read_(std::byteswap(from.get<std::uint32_t>())), reader_(&from), bits_left_(most_bits) {}
 
 bool ContextCoder::bit(bool value, CodingContexts contexts, std::uint64_t place) {
   const auto counts_in = [&](CodingContext context) -> Counts& {
@@ -28,7 +29,10 @@ bool ContextCoder::bit(bool value, CodingContexts contexts, std::uint64_t place)
   }
   const auto middle =
       static_cast<std::uint32_t>(low_ + (std::uint64_t{high_ - low_} * std::max(chance_of_one, 1U) >> kChanceBits));
-  if (reader_ != nullptr) value = read_ <= middle;
+  if (reader_ != nullptr) {
+    require(bits_left_-- != 0, "the delta takes longer to decode than any table does");
+    value = read_ <= middle;
+  }
   if (value) {
     high_ = middle;
   } else {

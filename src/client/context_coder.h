@@ -18,8 +18,10 @@ constexpr CodingContext narrowed(CodingContext context, std::uint64_t by) {
 
 class ContextCoder {
  public:
-  ContextCoder() = default;             // To write.
-  explicit ContextCoder(Reader& from);  // To read. Then every call may throw Invalid.
+  ContextCoder() = default;  // To write.
+  // To read. Then every call may throw Invalid. A likely bit takes next to no input, so only `most_bits` bounds the
+  // time.
+  ContextCoder(Reader& from, std::size_t most_bits);
 
   bool bit(bool value, CodingContexts contexts, std::uint64_t place = 0);
   std::uint32_t number(std::uint32_t value, CodingContexts contexts);  // Below 2^24 - 1.
@@ -35,6 +37,7 @@ class ContextCoder {
   std::uint32_t high_ = UINT32_MAX;
   std::uint32_t read_ = 0;
   Reader* reader_ = nullptr;
+  std::size_t bits_left_ = 0;
   Bytes written_;
 };
 

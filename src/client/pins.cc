@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/quoted_text.h"
+#include "client/served_files.h"
 #include "http/client/url.h"
 
 namespace driftway::client {
@@ -48,6 +49,7 @@ SignedCheckpoint SignedCheckpoint::of(Checkpoint checkpoint, const SecretKey& ke
 
 Checkpoint SignedCheckpoint::open(ByteView file, std::span<const PublicKey> trusted) {
   require(text_of(file).starts_with(text_of(encode(SignedCheckpoint().magic))), "it is not a signed checkpoint");
+  require(file.size() <= largest_bytes_of(""), "its file is longer than any of that kind");
   auto [magic, checkpoint, key, signature] = decode<SignedCheckpoint>(file);
   require(std::ranges::count(trusted, key) != 0, "the key that signed it is not pinned");
   require(verify(key, scope_of(checkpoint), encode(checkpoint), signature), "its signature is wrong");

@@ -21,7 +21,8 @@ std::string held_path(std::string latest_path);
 inline constexpr const char* kRestartsPath = "/v1/restarts/index";
 inline std::string path_of(const Gap& gap) { return fmt::format("/v1/restarts/{}", gap.proven_under.value); }
 
-std::size_t largest_bytes_of(std::string_view path);  // No honest file there is longer, on any network.
+// No honest file there is longer (docs/formats.md, "Limits"). A signed checkpoint has an empty path.
+std::size_t largest_bytes_of(std::string_view path);
 
 // Each throws Invalid unless the file is of that kind. None checks a signature.
 Statement statement_at(const Source& source, const std::string& path);

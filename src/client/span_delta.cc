@@ -8,6 +8,7 @@ namespace driftway::client {
 namespace {
 
 constexpr int kCellTenths = 20;  // Claims within a cell of this side have much the same findings.
+constexpr std::size_t kMostCodedBits = 256 * kMostRelays;
 
 std::size_t shared_start(std::string_view first, std::string_view second) {
   return std::ranges::mismatch(first, second).in1 - first.begin();
@@ -223,7 +224,7 @@ Verdict apply_span_delta(Verdict base, ByteView delta) {
   }
   for (; old_row < base.relays.size(); ++old_row) keep_unless_gone();
   require(table.relays.size() <= kMostRelays, "the delta names a row that does not exist");
-  ContextCoder coder(reader);
+  ContextCoder coder(reader, kMostCodedBits);
   code_claims_and_ports(coder, table.relays, changes);
   code_findings(coder, table, changes);
   reader.finish();

@@ -32,6 +32,7 @@ struct Genesis {
 
   void write(Writer& writer) const;
   static Genesis read(Reader& reader);
+  static constexpr Budget kBudget = kRosterBudget;
 
   bool has_old_form() const { return first_rules() < RuleVersion{3}; }
   void check() const;  // Throws Invalid, naming the field.

@@ -73,7 +73,9 @@ State State::read(Reader& reader) {
   return state;
 }
 
-Digest State::hash() const { return has_old_form() ? hash_of(kDomain, *this) : StateIndex::of(encode(*this)).hash(); }
+Digest State::hash_of_encoded(ByteView encoded) {
+  return has_old_form(encoded) ? hash_bytes(kDomain, encoded) : StateIndex::of(encoded).hash();
+}
 
 StateIndex StateIndex::of(ByteView encoded_state) {
   StateIndex index;

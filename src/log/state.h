@@ -37,9 +37,11 @@ struct State {
   static RuleVersion rules_of(ByteView encoded);
   void write(Writer& writer) const;
   static State read(Reader& reader);
+  static constexpr Budget kBudget = kRosterBudget;
 
   static constexpr std::string_view kDomain = "state";
-  Digest hash() const;
+  Digest hash() const { return hash_of_encoded(encode(*this)); }
+  static Digest hash_of_encoded(ByteView encoded);  // So that a download is checked before it is decoded.
 };
 
 // A state of the new form is hashed through this, so that each part of a download can be checked as it comes.

@@ -24,6 +24,7 @@ struct EpochExport {
   // It begins with its format: 3 if it has the genesis, and otherwise 2, which ends before the restarts.
   void write(Writer& writer) const;
   static EpochExport read(Reader& reader);
+  static constexpr Budget kBudget{State::kBudget.extra_bytes + Genesis::kBudget.extra_bytes};
 };
 
 using AfterEachEpoch = std::function<void(const Outcome&)>;

@@ -95,6 +95,8 @@ struct Relay {
 
 // Sorted by id. No id or key appears twice.
 using Roster = std::vector<Relay>;
+inline constexpr Budget kRosterBudget{kOrdinaryBudget.extra_bytes +
+                                      kMostRelays * sizeof(Relay)};  // For what holds one.
 
 std::optional<RelayIndex> find_relay(const Roster& roster, std::string_view id);
 

@@ -34,7 +34,7 @@ struct OldSubject {
 
 template <bool IsFormat1>
 StudyState upgraded_state(ByteView body, RuleVersion rules) {
-  const auto old = decode<StandingsById<OldSubject<IsFormat1>>>(body);
+  const auto old = decode_within<StandingsById<OldSubject<IsFormat1>>>(StudyState::kBudget, body);
   StudyState state{rules, {old.last_epoch}};
   for (const auto& [id, claim, standing] : old.entries) state.after.entries.push_back({id, claim, standing.kept});
   return state;

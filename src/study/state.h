@@ -17,6 +17,8 @@ struct StudyState {
   StandingsById<Auditee> before;  // It, so that it can be explained.
   Digest last_name;               // See StudyEpoch::name.
 
+  static constexpr Budget kBudget{1 << 30};  // It is the user's own, and also remembers relays that have left.
+
   // A folder that is absent or has no state file means the first epoch. A damaged file is an Error.
   static StudyState load(const std::filesystem::path& folder);
   void save(const std::filesystem::path& folder) const;

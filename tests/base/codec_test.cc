@@ -71,6 +71,19 @@ TEST(Codec, RefusesAShortInputThatWouldFillMemory) {
   EXPECT_THROW(decode<std::vector<Bitmap>>(encode(std::vector(10'000, sparse))), Invalid);
 }
 
+TEST(Codec, ALongInputBuysNoMoreThanItsBudget) {
+  using Lists = std::vector<Bytes>;  // An empty one takes one byte, and far more in memory.
+  const Bytes few = encode(Lists(1000));
+  EXPECT_EQ(decode_within<Lists>({1000 * sizeof(Bytes)}, few).size(), 1000);
+  EXPECT_THROW(decode_within<Lists>({900 * sizeof(Bytes)}, few), Invalid);
+  EXPECT_EQ(decode_within<Bytes>({}, encode(Bytes(5'000'000))).size(), 5'000'000);
+
+  Writer many;
+  many.count(5'000'000);
+  many.raw(Bytes(5'000'000));
+  EXPECT_THROW(decode<Lists>(many.take()), Invalid);
+}
+
 TEST(Bitmap, BehavesAsASet) {
   const auto build = [](const std::set<std::uint8_t>& members) {
     Bitmap set;

@@ -4,6 +4,7 @@
 
 #include "base/bitmap.h"
 #include "base/random.h"
+#include "client/context_coder.h"
 #include "client/span_delta.h"
 
 namespace driftway::client {
@@ -105,6 +106,17 @@ TEST(SpanDelta, RefusesOneThatIsCutShortAndSurvivesAnyWrongByte) {
     damaged[place] ^= 0x43;
     EXPECT_THROW(bytes_with_hash(apply_span_delta({}, damaged), verdict_hash(encode(table))), Invalid) << place;
   }
+}
+
+TEST(ContextCoder, ReadsNoMoreBitsThanItWasAllowed) {
+  const std::array<CodingContext, 1> context{};
+  ContextCoder writer;
+  for (int bit = 0; bit < 2000; ++bit) writer.bit(true, context);
+  const Bytes code = writer.finish();
+  Reader bytes(code);
+  ContextCoder reader(bytes, 1000);
+  for (int bit = 0; bit < 1000; ++bit) ASSERT_TRUE(reader.bit(false, context));
+  EXPECT_THROW(reader.bit(false, context), Invalid);
 }
 
 TEST(SpanDelta, RefusesLongIdsLargeValuesAndTooManyCountries) {

@@ -66,10 +66,11 @@ SealedFiles files_behind(const Egress& egress, const Statement& statement, std::
   std::optional<SealedFiles> files;
   const auto take = [&](const client::Source& source) {
     Bytes genesis = source("/v1/genesis");
-    require(Network(decode<Genesis>(genesis)).id == statement.network, "its genesis is another network's");
-    auto state = decode<State>(source(fmt::format("/v1/epochs/{}/state", statement.epoch.value + 1)));
-    require(state.hash() == statement.next_state, "its roster is not the one that was sealed");
-    files = {std::move(genesis), std::move(state)};
+    require(hash_bytes("genesis", genesis) == statement.network, "its genesis is another network's");
+    decode<Genesis>(genesis).check();
+    const Bytes state = source(fmt::format("/v1/epochs/{}/state", statement.epoch.value + 1));
+    require(State::hash_of_encoded(state) == statement.next_state, "its roster is not the one that was sealed");
+    files = {std::move(genesis), decode<State>(state)};
   };
   // A node serves a seal a moment before the state that follows it.
   std::vector<client::Problem> problems;
