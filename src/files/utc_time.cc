@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "base/calendar.h"
 #include "base/error.h"
 #include "base/quoted_text.h"
 
@@ -30,9 +31,6 @@ WallTime parse_utc(std::string_view text) {
   throw Invalid("{} is not a date such as 2027-03-01, or a UTC time such as 2027-03-01T12:00:00Z", quoted_text(text));
 }
 
-std::string utc_text(WallTime time) {
-  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
-                     fmt::gmtime(std::chrono::floor<Seconds>(time).time_since_epoch().count()));
-}
+std::string utc_text(WallTime time) { return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", utc_fields(time)); }
 
 }  // namespace driftway

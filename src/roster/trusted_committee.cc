@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "base/calendar.h"
+
 namespace driftway {
 
 void TrustedCommittee::check(const Digest& found) const {
@@ -17,7 +19,7 @@ void TrustedCommittee::check(const Digest& found) const {
 std::string to_string(const TrustedCommittee& trusted) {
   std::string text = fmt::format("{}:{}", trusted.epoch.value, to_hex(trusted.hash));
   if (!trusted.in_office_at) return text;
-  return fmt::format("{} {:%F}", text, fmt::gmtime(std::chrono::system_clock::to_time_t(*trusted.in_office_at)));
+  return fmt::format("{} {:%F}", text, utc_fields(*trusted.in_office_at));
 }
 
 TrustedCommittee parse_trusted_committee(std::string_view text) {

@@ -4,6 +4,8 @@
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
+#include "base/calendar.h"
+
 namespace driftway {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr std::string_view kOtherOriginsLines =
 const std::string& date_line() {
   thread_local std::pair<std::time_t, std::string> last;
   if (const std::time_t second = std::time(nullptr); second != last.first) {
-    last = {second, fmt::format("\r\nDate: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(second))};
+    last = {second, fmt::format("\r\nDate: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", utc_fields(WallTime{Seconds{second}}))};
   }
   return last.second;
 }
