@@ -6,6 +6,8 @@
 namespace driftway {
 namespace {
 
+constexpr std::size_t kLargestRestartsBytes = 64 << 20;  // Of a whole log: a hundred at 9,000 relays.
+
 template <typename Value>
 Value decoded(const std::string& body, const Url& url, std::string_view what) {
   try {
@@ -24,16 +26,18 @@ std::shared_ptr<const Network> network_served_by(const Egress& egress, const Url
 }
 
 std::string download_newest(HttpClient& node, std::string_view file, const client::Notice& notice) {
-  const Download latest = node.get(fmt::format("/v1/epochs/latest/{}", file), client::kNotCaughtUp);
+  const std::string path = fmt::format("/v1/epochs/latest/{}", file);
+  const std::size_t most_bytes = client::largest_bytes_of(path);
+  const Download latest = node.get(path, client::kNotCaughtUp, most_bytes);
   if (!latest.cause.contains(client::kNotCaughtUp)) return latest.required();
-  std::string held = node.get(fmt::format("/v1/epochs/held/{}", file)).required();
+  std::string held = node.get(client::held_path(path), {}, most_bytes).required();
   notice(
       "the node has not caught up with its peers, so this is the newest epoch that it holds. There may be later ones");
   return held;
 }
 
 Bytes RemoteArchive::file_at(const std::string& path) const {
-  const Download file = node_.get(path);
+  const Download file = node_.get(path, {}, client::largest_bytes_of(path));
   return {file.required().begin(), file.required().end()};
 }
 
@@ -54,12 +58,17 @@ void RemoteArchive::fetch_handovers(Epoch from) const {
 
 std::optional<Bytes> RemoteArchive::get(const Key& key) const {
   const auto file_or_none = [this](const std::string& path) {
-    return node_.get(path).body.transform([](const std::string& body) { return Bytes(body.begin(), body.end()); });
+    return node_.get(path, {}, client::largest_bytes_of(path)).body.transform([](const std::string& body) {
+      return Bytes(body.begin(), body.end());
+    });
   };
   if (key.table == Table::kRestart) {
-    if (!restarts_.contains(key.epoch))
-      restarts_[key.epoch] =
-          file_or_none("/v1/restarts/" + (key.epoch == Epoch{0} ? "index" : std::to_string(key.epoch.value)));
+    if (!restarts_.contains(key.epoch)) {
+      auto file = file_or_none("/v1/restarts/" + (key.epoch == Epoch{0} ? "index" : std::to_string(key.epoch.value)));
+      restart_bytes_ += file ? file->size() : 0;
+      if (restart_bytes_ > kLargestRestartsBytes) throw Error("the restarts of {} are too large", url_);
+      restarts_[key.epoch] = std::move(file);
+    }
     return restarts_.at(key.epoch);
   }
   if (key.table == Table::kCommittee && key.epoch.value >= term_epochs_ && !page_.values.contains(key)) {

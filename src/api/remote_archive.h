@@ -35,6 +35,7 @@ class RemoteArchive final : public Archive {
   std::uint32_t term_epochs_;
   mutable MemoryArchive page_;  // Of handovers: the last one fetched.
   mutable std::map<Epoch, std::optional<Bytes>> restarts_;
+  mutable std::size_t restart_bytes_ = 0;
 };
 
 }  // namespace driftway

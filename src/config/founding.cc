@@ -11,12 +11,19 @@
 #include "directory/directory_file.h"
 #include "files/claim_csv.h"
 #include "files/csv_writer.h"
+#include "files/relay_name.h"
 #include "files/utc_time.h"
+#include "files/whole_file.h"
 
 namespace driftway {
 namespace {
 
 constexpr std::chrono::sys_days kLatestEndorsement = std::chrono::year{3000} / 1 / 1;
+// Tor began then. Missing dates are written as the zero of some calendar, of which the latest is 2001.
+constexpr std::chrono::sys_days kEarliestListing = std::chrono::year{2002} / 1 / 1;
+constexpr std::size_t kLargestRequestFileBytes = 64 << 20;  // Some 50,000 requests.
+constexpr std::size_t kRequestBytesCheckedTogether = 4 << 20;
+constexpr std::size_t kMostNamedSkips = 10'000;
 
 struct RequestRow {
   explicit RequestRow(const CsvRow& row)
@@ -131,31 +138,46 @@ std::string endorsed_requests_text(std::span<const FoundingRequest> requests, st
 std::vector<EndorsedRequest> read_endorsed_requests(std::string_view network_name,
                                                     std::span<const std::filesystem::path> paths,
                                                     std::vector<std::string>& skipped) {
+  std::vector<EndorsedRequest> requests;
+  // Only what passes its check is kept for long, so junk cannot add up.
   std::vector<RequestRow> rows;
-  const CsvColumns columns{
-      .required = {"id", "key", "address", "request"},
-      .optional = {"endorsement"},
-      .skip = [&](const CsvRow& /*row*/, std::string cause) { skipped.push_back(std::move(cause)); }};
+  std::size_t row_bytes = 0;
+  std::size_t skips = 0;
+  const auto skip = [&](std::string cause) {
+    if (++skips <= kMostNamedSkips) skipped.push_back(std::move(cause));
+  };
+  const auto check_rows = [&] {
+    using Checked = std::variant<EndorsedRequest, std::string>;
+    const auto check = [&](std::uint32_t index) -> Checked {
+      try {
+        return endorsed_request(network_name, rows[index]);
+      } catch (const Invalid& cause) {
+        return fmt::format("{}, for {}: {}", rows[index].where, quoted_text(rows[index].id), cause.what());
+      }
+    };
+    for (Checked& checked : map_indices(rows.size(), check)) {
+      if (auto* request = std::get_if<EndorsedRequest>(&checked)) requests.push_back(std::move(*request));
+      if (auto* cause = std::get_if<std::string>(&checked)) skip(std::move(*cause));
+    }
+    rows.clear();
+    row_bytes = 0;
+  };
+  const CsvColumns columns{.required = {"id", "key", "address", "request"},
+                           .optional = {"endorsement"},
+                           .skip = [&](const CsvRow& /*row*/, std::string cause) { skip(std::move(cause)); }};
   for (const std::filesystem::path& file : files_under(paths, skipped)) {
     try {
-      read_csv(file, columns, [&](CsvRow& row) { rows.emplace_back(row); });
+      parse_csv(read_file(file, kLargestRequestFileBytes), file.string(), columns, [&](CsvRow& row) {
+        const RequestRow& added = rows.emplace_back(row);
+        row_bytes += sizeof(added) + added.id.size() + added.request.size() + added.endorsement.size();
+        if (row_bytes > kRequestBytesCheckedTogether) check_rows();
+      });
     } catch (const Error& cause) {
-      skipped.push_back(fmt::format("the rest of a file: {}", cause.what()));
+      skip(fmt::format("the rest of a file: {}", cause.what()));
     }
   }
-  using Checked = std::variant<EndorsedRequest, std::string>;
-  const auto check = [&](std::uint32_t index) -> Checked {
-    try {
-      return endorsed_request(network_name, rows[index]);
-    } catch (const Invalid& cause) {
-      return fmt::format("{}, for {}: {}", rows[index].where, quoted_text(rows[index].id), cause.what());
-    }
-  };
-  std::vector<EndorsedRequest> requests;
-  for (Checked& checked : map_indices(rows.size(), check)) {
-    if (auto* request = std::get_if<EndorsedRequest>(&checked)) requests.push_back(std::move(*request));
-    if (auto* cause = std::get_if<std::string>(&checked)) skipped.push_back(std::move(*cause));
-  }
+  check_rows();
+  if (skips > kMostNamedSkips) skipped.push_back(fmt::format("{} more rows or files", skips - kMostNamedSkips));
   return requests;
 }
 
@@ -202,18 +224,23 @@ std::map<std::string, std::string> grant_standing(Roster& founders, const std::f
   std::map<std::string, std::string> strangers;  // By their ids in lower case.
   std::set<std::string> seen;
   read_csv(history, {.required = {"id", "country", "since"}}, [&](CsvRow& row) {
-    const std::string id(row.optional_text("id"));
-    const std::optional<RelayIndex> index = find_relay(founders, id);
+    const std::string_view name = row.optional_text("id");
+    std::optional<RelayIndex> index;
+    for (const std::string& meant : ids_meant_by(name)) index = index ? index : find_relay(founders, meant);
     if (!index) {
-      strangers.emplace(folded(id), id);
+      strangers.emplace(folded(name), name);
       return;
     }
+    Relay& founder = founders[index->value];
+    const std::string& id = founder.id();
     if (!seen.insert(id).second) throw Invalid("id {} appears twice", quoted_text(id));
     const Country country = parse_country(row.text("country"));
     const WallTime since = parse_utc(row.text("since"));
-    Relay& founder = founders[index->value];
     if (const Country claimed = founder.entry.description.claim.country; claimed != country) {
       denied[id] = fmt::format("it claims {}, but {} has {}", claimed.text(), row.where(), country.text());
+    } else if (since < kEarliestListing) {
+      denied[id] = fmt::format("{} has it there since {}, which is how programs write that they do not know",
+                               row.where(), utc_text(since));
     } else if (since >= before) {
       denied[id] = fmt::format("{} has it there only since {}", row.where(), utc_text(since));
     } else {

@@ -110,12 +110,13 @@ std::shared_ptr<const Network> read_genesis_file(const fs::path& file) {
 std::vector<DirectoryFeed> directory_feeds(const NodeConfig& config, const Network* network) {
   const Milliseconds epoch = network != nullptr ? network->genesis.epoch_length : Seconds{};
   std::vector<DirectoryFeed> feeds;
+  feeds.reserve(config.directories.size());
+  const std::vector<std::filesystem::path> spares = spares_for(config.directories, config.data);
   for (const DirectorySource& source : config.directories) {
-    const std::string number = feeds.empty() ? "" : fmt::format("-{}", feeds.size() + 1);
     feeds.push_back({.file = source.file,
                      .url = source.url,
                      .trust = {network != nullptr ? std::optional(network->id) : std::nullopt, source.key},
-                     .spare = config.data / fmt::format("last-good-directory{}.csv", number),
+                     .spare = spares[feeds.size()],
                      .between_downloads = epoch / DirectoryWatch::kDownloadsAnEpoch,
                      .download_mbit = config.http_mbit});
   }

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::string_view kSignedMark = "# driftway-directory ";
 constexpr std::chrono::hours kMostClockError{1};
+constexpr std::size_t kLongestAddressCellBytes = 1024;
 
 Scope edition_scope(const NetworkId& network) { return {hash_of("directory", network), Purpose::kList, {}}; }
 
@@ -63,6 +64,7 @@ Edition parse_signed_line(std::string_view line) {
 }
 
 Addresses addresses_without_ports(std::string_view cell) {
+  require(cell.size() <= kLongestAddressCellBytes, "it is too long");
   std::vector<std::string> words = words_in(cell, " \t\r\n");
   for (std::string& word : words) {
     if (word.contains("]:") || std::ranges::count(word, ':') == 1) word = to_string(parse_endpoint(word).ip);
@@ -87,10 +89,14 @@ std::string_view from_first_word(std::string_view text, std::string_view name) {
   return text.substr(std::min(text.find_first_not_of(" \t\r\n\""), text.size()));
 }
 
-// From the signed line on. Empty if there is none.
-std::string_view signed_part(std::string_view text, std::string_view name) {
-  text = from_first_word(text, name);
-  return text.starts_with(kSignedMark) ? text : std::string_view();
+// Without its mark. Empty if there is none.
+std::string_view signed_line(std::string_view text, std::string_view name) {
+  const std::string_view start = from_first_word(text.substr(0, kLongestSignedLineBytes), name);
+  if (!start.starts_with(kSignedMark)) return {};
+  if (text.size() >= kLongestSignedLineBytes && start.find_first_of("\r\n") == std::string_view::npos) {
+    throw Error("{}: its signed first line is longer than {} bytes", name, kLongestSignedLineBytes);
+  }
+  return start.substr(0, first_line_size(start)).substr(kSignedMark.size() - 1);
 }
 
 EmptyLines empty_lines_in(std::string_view text, std::size_t rows) {
@@ -111,12 +117,12 @@ EmptyLines empty_lines_in(std::string_view text, std::size_t rows) {
 }  // namespace
 
 std::optional<Edition> edition_of(std::string_view text, std::string_view name, const DirectoryTrust& trust) {
-  text = signed_part(text, name);
-  if (text.empty() && trust.signer) throw Error("{} is not a signed directory", name);
-  if (text.empty()) return std::nullopt;
+  const std::string_view line = signed_line(text, name);
+  if (line.empty() && trust.signer) throw Error("{} is not a signed directory", name);
+  if (line.empty()) return std::nullopt;
   Edition edition;
   try {
-    edition = parse_signed_line(text.substr(0, first_line_size(text)).substr(kSignedMark.size()));
+    edition = parse_signed_line(line);
   } catch (const Invalid& cause) {
     throw Error("{}: cannot use its signed first line: {}", name, cause.what());
   }
@@ -131,13 +137,14 @@ std::optional<Edition> edition_of(std::string_view text, std::string_view name, 
 
 DirectoryCopy parse_directory(std::string_view text, std::string_view name, const DirectoryTrust& trust) {
   DirectoryCopy copy{.edition = edition_of(text, name, trust)};
-  const std::string_view part = signed_part(text, name);
+  const std::string_view part = from_first_word(text, name);
   if (copy.edition && hash_of_rows(part.substr(first_line_size(part))) != copy.edition->rows) {
     throw Error("{} is cut short or was edited: its rows are not the ones that were signed", name);
   }
   parse_csv(text, name, {.required = {"id", "key", "address"}, .optional = {kNetworkSizeColumn}}, [&](CsvRow& row) {
     copy.directory.network_size = std::max(copy.directory.network_size, network_size_in(row));
     const Listing listing = listing_in(row);
+    if (copy.directory.by_id.size() == kMostRelays) throw Invalid("a directory has at most {} relays", kMostRelays);
     if (!copy.directory.by_id.emplace(row.text("id"), listing).second) {
       throw Invalid("id {} appears twice", quoted_text(row.text("id")));
     }
@@ -149,8 +156,10 @@ DirectoryCopy parse_directory(std::string_view text, std::string_view name, cons
 }
 
 Directory read_directory_file(const std::filesystem::path& file) {
-  return parse_directory(read_file(file), file.string()).directory;
+  return parse_directory(read_directory_text(file), file.string()).directory;
 }
+
+std::string read_directory_text(const std::filesystem::path& file) { return read_file(file, kLargestDirectoryBytes); }
 
 void refuse_future_edition(const Edition& edition, std::string_view name, WallTime now) {
   if (edition.published_at <= now + kMostClockError) return;
@@ -183,22 +192,23 @@ std::string directory_text(const Directory& directory) {
   return csv.take();
 }
 
-std::optional<WallTime> source_time_of(std::string_view text, std::string_view name) {
-  text = signed_part(text, name);
-  return field_in(text.substr(0, first_line_size(text)), "source=").transform(parse_utc);
+SourceTimes source_times_of(std::string_view text, std::string_view name) {
+  const std::string_view line = signed_line(text, name);
+  return {field_in(line, "source=").transform(parse_utc), field_in(line, "copy-of=").transform(parse_utc)};
 }
 
 std::string signed_directory_text(std::string_view csv, Edition edition, const SecretKey& key,
-                                  std::optional<WallTime> source_time) {
+                                  const SourceTimes& sources) {
   edition.published_at = std::chrono::floor<Seconds>(edition.published_at);
   edition.valid_until = std::chrono::floor<Seconds>(edition.valid_until);
   edition.rows = hash_of_rows(csv);
   edition.signer = key.public_key();
-  return fmt::format("{}1 network={} published={} valid-until={} rows={} signer={} signature={}{}\n{}", kSignedMark,
+  return fmt::format("{}1 network={} published={} valid-until={} rows={} signer={} signature={}{}{}\n{}", kSignedMark,
                      to_hex(edition.network), utc_text(edition.published_at), utc_text(edition.valid_until),
                      to_hex(edition.rows), to_hex(edition.signer),
                      to_hex(key.sign(edition_scope(edition.network), encode(edition))),
-                     source_time ? " source=" + utc_text(*source_time) : "", csv);
+                     sources.tor_list ? " source=" + utc_text(*sources.tor_list) : "",
+                     sources.edition ? " copy-of=" + utc_text(*sources.edition) : "", csv);
 }
 
 }  // namespace driftway

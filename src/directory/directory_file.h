@@ -11,6 +11,9 @@
 
 namespace driftway {
 
+inline constexpr std::size_t kLargestDirectoryBytes = 200 * kMostRelays;
+inline constexpr std::size_t kLongestSignedLineBytes = 4096;  // With whatever comes before it.
+
 // What the signed line says.
 struct Edition {
   NetworkId network;
@@ -40,10 +43,11 @@ struct DirectoryTrust {
   std::optional<PublicKey> signer;   // A copy must be signed, and with this key.
 };
 
-// These throw Error, naming the file. The first needs only the first line of `text`.
+// These throw Error, naming the file. The first needs only kLongestSignedLineBytes of `text`.
 std::optional<Edition> edition_of(std::string_view text, std::string_view name, const DirectoryTrust& trust = {});
 DirectoryCopy parse_directory(std::string_view text, std::string_view name, const DirectoryTrust& trust = {});
 Directory read_directory_file(const std::filesystem::path& file);
+std::string read_directory_text(const std::filesystem::path& file);
 
 // Throws Error if it is dated well after `now`. To take it would shut out every edition until that date.
 void refuse_future_edition(const Edition& edition, std::string_view name, WallTime now);
@@ -59,11 +63,15 @@ std::uint32_t network_size_in(const CsvRow& row);
 
 std::string directory_text(const Directory& directory);
 
+// A maintainer's notes to itself in the signed line, which are not signed: how new the edition's sources were.
+struct SourceTimes {
+  std::optional<WallTime> tor_list;
+  std::optional<WallTime> edition;  // When the one that it copies was published.
+};
+
 // Puts the signed line above `csv`. It fills in the edition's `rows` and `signer`.
 std::string signed_directory_text(std::string_view csv, Edition edition, const SecretKey& key,
-                                  std::optional<WallTime> source_time = {});
-
-// The maintainer's note to itself in that line, which is not signed: the time of the Tor list that it was made from.
-std::optional<WallTime> source_time_of(std::string_view text, std::string_view name);
+                                  const SourceTimes& sources = {});
+SourceTimes source_times_of(std::string_view text, std::string_view name);
 
 }  // namespace driftway

@@ -13,8 +13,7 @@
 namespace driftway {
 namespace {
 
-// Without a bound, one maintainer of several could use up a node's memory.
-constexpr std::size_t kLargestCopyBytes = 200 * kMostRelays;
+constexpr std::size_t kSuddenGrowthBytes = 8 << 20;  // Some 50,000 rows.
 
 std::string through_signed_line(std::string_view text) {
   const std::size_t mark = text.find('#');
@@ -61,12 +60,12 @@ std::vector<const std::string*> found_in(const Directory& directory, std::span<c
 std::optional<RestartFile> restart_file_beside(const DirectoryFeed& feed, const std::stop_token& stop) try {
   if (feed.url.empty()) {
     const std::string file = feed.file.string() + kRestartSuffix;
-    return RestartFile{file, read_file(file)};
+    return RestartFile{file, read_file(file, RestartNotice::kLargestBytes)};
   }
   const Url url = with_suffix(feed.url, kRestartSuffix);
   return RestartFile{url.shown(),
                      download_start(Egress::of_environment({url}), url, RestartNotice::kLargestBytes, 0, stop)};
-} catch (const Error&) {
+} catch (const std::exception&) {
   return std::nullopt;  // Usually there is none. A site that is down shows in the directory's own problem.
 }
 
@@ -89,7 +88,7 @@ DirectoryWatch::Stamp DirectoryWatch::stamp() const {
 
 void DirectoryWatch::take_spare() {
   try {
-    const std::string text = read_file(feed_.spare);
+    const std::string text = read_directory_text(feed_.spare);
     DirectoryCopy copy = parse_directory(text, feed_.spare.string(), feed_.trust);
     directory_ = std::make_shared<const Directory>(std::move(copy.directory));
     edition_ = copy.edition;
@@ -98,23 +97,34 @@ void DirectoryWatch::take_spare() {
     ended_its_line_ = ends_its_line(text);
     kept_text_ = hash_bytes("directory text", bytes_of(text));
     if (edition_) kept_start_ = through_signed_line(text);
+    bytes_in_use_ = text.size();
   } catch (const Error&) {
     return;  // There is none yet, or it is from before a change of key or network.
   }
 }
 
+// Rows can be checked only once all have come. So a fresh edition bounds the next, and no larger one is shut out for
+// longer than that.
+std::size_t DirectoryWatch::largest_copy_bytes(WallTime now) const {
+  if (!edition_ || now > edition_->valid_until) return kLargestDirectoryBytes;
+  return std::min(2 * bytes_in_use_ + kSuddenGrowthBytes, kLargestDirectoryBytes);
+}
+
+void DirectoryWatch::check_signed_line(std::string_view start, const std::string& name, WallTime now) const {
+  const std::optional<Edition> offered = edition_of(start, name, feed_.trust);
+  if (!feed_.trust.signer || !offered || offered == edition_) return;
+  refuse_future_edition(*offered, name, now);
+  if (edition_ && offered->published_at <= edition_->published_at) {
+    throw Error("{} is an older copy: it was published at {}, and the one in use at {}", name,
+                utc_text(offered->published_at), utc_text(edition_->published_at));
+  }
+}
+
 void DirectoryWatch::take(std::string_view text, const std::string& name, WallTime now) {
-  if (text.size() > kLargestCopyBytes) throw Error("{} is longer than {} bytes", name, kLargestCopyBytes);
   const Digest hash = hash_bytes("directory text", bytes_of(text));
   if (hash == kept_text_) return;
+  check_signed_line(text, name, now);
   DirectoryCopy fresh = parse_directory(text, name, feed_.trust);
-  if (feed_.trust.signer && fresh.edition && fresh.edition != edition_) {
-    refuse_future_edition(*fresh.edition, name, now);
-    if (edition_ && fresh.edition->published_at <= edition_->published_at) {
-      throw Error("{} is an older copy: it was published at {}, and the one in use at {}", name,
-                  utc_text(fresh.edition->published_at), utc_text(edition_->published_at));
-    }
-  }
   if (!fresh.edition && ended_its_line_ && !ends_its_line(text) && !has_every_row_of(*directory_, fresh.directory)) {
     throw Error(
         "{} looks cut short: it drops or changes relays, and no longer ends with a line end. If it is whole, add one",
@@ -129,10 +139,11 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
   if (fresh.empty_lines != EmptyLines::kNone || empty_lines_ == EmptyLines::kAmongRows)
     empty_lines_ = fresh.empty_lines;
   ended_its_line_ |= ends_its_line(text);
-  if (!directory_ || fresh.directory != *directory_) {
-    directory_ = std::make_shared<const Directory>(std::move(fresh.directory));
-  }
-  order_ = found_in(*directory_, fresh.order);
+  const bool is_same = directory_ && fresh.directory == *directory_;
+  auto directory = is_same ? directory_ : std::make_shared<const Directory>(std::move(fresh.directory));
+  order_ = found_in(*directory, fresh.order);
+  directory_ = std::move(directory);
+  bytes_in_use_ = text.size();
   edition_ = fresh.edition;
   kept_start_.clear();
   kept_text_ = {};
@@ -143,7 +154,7 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
 
 void DirectoryWatch::read(WallTime now) {
   try {
-    const std::string text = read_file(feed_.file);
+    const std::string text = read_file(feed_.file, largest_copy_bytes(now));
     if (directory_ && stamp() != seen_) return;
     take(text, feed_.file.string(), now);
     read_ = seen_;
@@ -159,10 +170,11 @@ bool DirectoryWatch::keep_up_cheaply(const Egress& egress, WallTime now, const s
   const std::string start = download_start(egress, feed_.url, kept_start_.size(), feed_.download_mbit, stop);
   if (start.starts_with(kept_start_)) return true;
   try {
-    const std::string last = read_file(feed_.spare);
+    const std::string last = read_directory_text(feed_.spare);
     const std::string patch =
         download_start(egress, with_suffix(feed_.url, kPatchSuffix), last.size(), feed_.download_mbit, stop);
-    take(text_of(apply_patch(bytes_of(patch), bytes_of(last), 2 * last.size())), feed_.url.shown(), now);
+    take(text_of(apply_patch(bytes_of(patch), bytes_of(last), std::min(2 * last.size(), largest_copy_bytes(now)))),
+         feed_.url.shown(), now);
   } catch (const Error&) {
     return false;  // The server has no patch, or this node has missed an edition.
   }
@@ -175,9 +187,17 @@ void DirectoryWatch::download(Now now, const std::stop_token& stop) {
     const Egress egress = Egress::of_environment({feed_.url});
     // Nothing is probed before there is a directory.
     const std::uint32_t mbit = directory_ ? feed_.download_mbit : 0;
-    const auto text = keep_up_cheaply(egress, now.wall, stop)
-                          ? std::nullopt
-                          : std::optional(download_start(egress, feed_.url, kWholeFile, mbit, stop));
+    bool is_checked = false;
+    const auto check_start = [&](std::string_view start) {
+      if (start.size() < kLongestSignedLineBytes || std::exchange(is_checked, true)) return;
+      has_answered = true;
+      check_signed_line(start, feed_.url.shown(), now.wall);
+      has_answered = false;  // The rest may yet stall.
+    };
+    const auto text =
+        keep_up_cheaply(egress, now.wall, stop)
+            ? std::nullopt
+            : std::optional(download_whole(egress, feed_.url, largest_copy_bytes(now.wall), mbit, stop, check_start));
     has_answered = has_ever_answered_ = true;
     answered_at_ = now.steady;
     if (text) take(*text, feed_.url.shown(), now.wall);

@@ -59,6 +59,8 @@ class DirectoryWatch {
   bool keep_up_cheaply(const Egress& egress, WallTime now,
                        const std::stop_token& stop);  // False if it takes the whole file.
   void download(Now now, const std::stop_token& stop);
+  std::size_t largest_copy_bytes(WallTime now) const;
+  void check_signed_line(std::string_view start, const std::string& name, WallTime now) const;
   void take(std::string_view text, const std::string& name, WallTime now);
 
   DirectoryFeed feed_;
@@ -72,6 +74,7 @@ class DirectoryWatch {
   bool ended_its_line_ = false;            // Some good copy did, so its writer does.
   std::string kept_start_;                 // The signed line of the copy in use, once that is in the spare too.
   Digest kept_text_;                       // Likewise, the hash of all of it.
+  std::size_t bytes_in_use_ = 0;
   std::shared_ptr<const Directory> directory_;
   std::optional<Edition> edition_;
   std::string problem_;

@@ -33,6 +33,12 @@ std::vector<std::string> settle_removals(Draft& draft, const DraftBasis& basis) 
   return lost;
 }
 
+void doubt_if_older(Draft& draft, std::string_view source, std::optional<WallTime> time, std::optional<WallTime> last) {
+  if (!time || !last || *time >= *last) return;
+  draft.doubts.push_back(fmt::format("{} is from {}, and the last edition had a newer one, from {}", source,
+                                     utc_text(*time), utc_text(*last)));
+}
+
 // A cell too many moves the id to another column, and stray quotation marks make one cell of several rows.
 void add_possible_ids(const CsvRow& bad_row, std::set<std::string>& ids) {
   for (const std::string& cell : bad_row.cells()) {
@@ -102,9 +108,8 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
   }
   if (source.valid_after > now + kMostAhead) {
     draft.doubts.push_back(fmt::format("Tor's list is from {}, which is in the future", utc_text(source.valid_after)));
-  } else if (basis.last_source_time && source.valid_after < *basis.last_source_time) {
-    draft.doubts.push_back(fmt::format("Tor's list is from {}, and the last edition had a newer one, from {}",
-                                       utc_text(source.valid_after), utc_text(*basis.last_source_time)));
+  } else {
+    doubt_if_older(draft, "Tor's list", source.valid_after, basis.last_source_time);
   }
   return draft;
 }
@@ -113,8 +118,11 @@ Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBa
   Draft draft;
   const bool is_signed = edition_of(text, name).has_value();
   if (is_signed) {
-    draft.source_time = source_time_of(text, name);
-    draft.valid_until = parse_directory(text, name).edition.value().valid_until;
+    const Edition source = parse_directory(text, name).edition.value();
+    refuse_future_edition(source, name, now);
+    draft.source_time = source_times_of(text, name).tor_list;
+    draft.copied_time = source.published_at;
+    draft.valid_until = source.valid_until;
     if (now > draft.valid_until)
       draft.refusal = fmt::format("{} expired at {}. Get a newer edition", name, utc_text(*draft.valid_until));
   }
@@ -146,8 +154,16 @@ Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBa
   const auto before = basis.last.find(id);
   const bool ends_in_a_change = before != basis.last.end() && before->second.listing != draft.relays.at(id).listing;
   const std::vector<std::string> lost = settle_removals(draft, basis);
-  if (is_signed) return draft;
-  if (!lost.empty()) {
+  const auto is_alike = [](const auto& one, const auto& other) {
+    return one.first == other.first && one.second.listing == other.second.listing;
+  };
+  if (is_signed && std::ranges::equal(draft.relays, basis.last, is_alike)) {  // Then its age does no harm.
+    draft.source_time = std::max(draft.source_time, basis.last_source_time);
+    draft.copied_time = std::max(draft.copied_time, basis.last_copied_time);
+  } else if (is_signed) {
+    doubt_if_older(draft, "Tor's list", draft.source_time, basis.last_source_time);
+    doubt_if_older(draft, name, draft.copied_time, basis.last_copied_time);
+  } else if (!lost.empty()) {
     draft.doubts.push_back(fmt::format("{} may be cut short: it lacks {} of the relays listed so far, such as {}", name,
                                        lost.size(), quoted_text(lost.front())));
   } else if (ends_in_a_change && !text.ends_with('\n') && !text.ends_with('\r')) {

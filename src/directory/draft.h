@@ -36,6 +36,7 @@ struct Draft {
   std::vector<std::string> doubts;      // Signs that the source is not whole, or not current.
   std::optional<std::string> refusal;   // Why it must not be used, even with force: as that its source has expired.
   std::optional<WallTime> source_time;  // Of Tor's list.
+  std::optional<WallTime> copied_time;  // When a source that is itself an edition was published.
   std::optional<WallTime> valid_until;  // Of a source that is itself an edition. Signing it again must not renew it.
   MisdatedRequests misdated;
 };
@@ -44,6 +45,7 @@ struct DraftBasis {
   ListedRelays last;               // Of the last edition.
   std::set<std::string> excluded;  // A fingerprint may have any of its spellings.
   std::optional<WallTime> last_source_time;
+  std::optional<WallTime> last_copied_time;  // If the last edition notes none, its own date.
   MisdatedRequests misdated;
 };
 

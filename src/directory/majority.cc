@@ -36,7 +36,8 @@ Directory listed_by_most(std::span<const std::shared_ptr<const Directory>> copie
   std::ranges::sort(held, std::greater{}, &Directory::network_size);
   agreed.network_size = held[needed - 1]->network_size;
 
-  // A relay that none of these lists has too few left.
+  // A relay that none of these lists has too few left. They are the shortest, so no minority chooses the work.
+  std::ranges::sort(held, std::greater{}, [](const Directory* each) { return each->by_id.size(); });
   std::vector<Listing> rows;
   for (const Directory* first : std::span(held).subspan(needed - 1)) {
     for (const auto& [id, unused] : first->by_id) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "files/utc_time.h"
+#include "roster/entry.h"
 
 namespace driftway {
 namespace {
@@ -11,6 +12,9 @@ namespace {
 using Details = nlohmann::json;
 
 constexpr std::chrono::hours kConsensusLife{3};  // Onionoo gives only the start of the consensus that it read.
+constexpr int kDeepestDetail = 16;
+constexpr std::size_t kMostDetailsOfARelay = 100'000;  // Its family and its exit policy may have thousands.
+constexpr std::size_t kMostTopDetails = 1000;
 
 const Details& member_of(const Details& object, const char* name, Details::value_t type) {
   const auto found = object.find(name);
@@ -43,6 +47,10 @@ class RelayTaker {
 
   bool operator()(int depth, Details::parse_event_t event, const Details& parsed) {
     using enum Details::parse_event_t;
+    if (depth == 2) details_of_relay_ = 0;
+    require(depth <= kDeepestDetail && count_ <= kMostRelays &&
+                (depth < 2 ? ++top_details_ <= kMostTopDetails : ++details_of_relay_ <= kMostDetailsOfARelay),
+            "it has more relays, fields or levels than any has");
     if (depth == 1 && event == key) is_in_relays_ = parsed == "relays";
     if (depth == 3 && event == key) {
       const auto& field = parsed.get_ref<const std::string&>();
@@ -68,6 +76,8 @@ class RelayTaker {
   std::string_view name_;
   bool is_in_relays_ = false;
   std::size_t count_ = 0;
+  std::size_t top_details_ = 0;
+  std::size_t details_of_relay_ = 0;
 };
 
 TorConsensus consensus_in(std::string text, std::string_view name) {

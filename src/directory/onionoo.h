@@ -5,6 +5,8 @@
 
 namespace driftway {
 
+inline constexpr std::size_t kLargestOnionooBytes = 128 << 20;
+
 // The consensus that the document describes: its running relays, with only their fingerprints and addresses, and when
 // it became valid. Throws an Error that names the file if it is no such document, is cut short, or is one page of
 // several.

@@ -23,4 +23,8 @@ struct DirectorySource {
 std::vector<PublicKey> parse_directory_keys(std::span<const std::string> texts);
 std::vector<DirectorySource> directory_sources(std::span<const std::string> places, std::span<const PublicKey> keys);
 
+// Where in `folder` each one's last good copy is kept. That goes with its key, wherever the settings now name it.
+std::vector<std::filesystem::path> spares_for(std::span<const DirectorySource> sources,
+                                              const std::filesystem::path& folder);
+
 }  // namespace driftway

@@ -52,10 +52,9 @@ void parse_claims_csv(std::string_view content, std::string_view name, std::vect
                       const std::function<void(CsvRow&, const Claim&)>& handle,
                       std::vector<std::string_view> optional) {
   others.insert(others.end(), {"country", "lat", "lon"});
-  bool is_first = true;
   const CsvColumns columns{std::move(others), std::move(optional), "claimed_"};
   parse_csv(content, name, columns, [&](CsvRow& row) {
-    if (std::exchange(is_first, false)) refuse_estimates(row);
+    if (row.follows_header()) refuse_estimates(row);
     const double latitude = row.number("lat");
     const double longitude = row.number("lon");
     handle(row, make_claim(row.text("country"), latitude, longitude));

@@ -23,8 +23,10 @@ std::string_view as_text(std::string_view content, std::string_view name) {
   return content.substr(content.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
 }
 
-std::string read_text_file(const std::filesystem::path& path) {
-  return std::string(as_text(read_file(path), path.string()));
+std::string read_text_file(const std::filesystem::path& path, std::size_t most_bytes) {
+  std::string content = read_file(path, most_bytes);
+  content.erase(0, content.size() - as_text(content, path.string()).size());
+  return content;
 }
 
 std::string_view without_invisibles(std::string_view text) {

@@ -1,7 +1,7 @@
 #include "files/csv_reader.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 #include <optional>
 
@@ -18,7 +18,21 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostLinesAboveHeader = 100;
+constexpr std::size_t kMostSkippedRows = 10'000;
 constexpr std::string_view kTypesetMinus = "\xe2\x88\x92";  // U+2212, as in coordinates copied from a web page.
+
+// `sought` is in lower case.
+bool is_spelled(std::string_view cell, std::string_view sought) {
+  const auto lowered = [](char letter) { return letter >= 'A' && letter <= 'Z' ? letter - 'A' + 'a' : letter; };
+  return std::ranges::equal(cell, sought, {}, lowered);
+}
+
+std::vector<std::string> names_in(const auto& cells) {
+  std::vector<std::string> names;
+  names.reserve(cells.size());
+  for (const auto& cell : cells) names.push_back(visible_part(std::string(cell)));
+  return names;
+}
 
 struct Header {
   std::vector<std::string> names;
@@ -28,7 +42,7 @@ struct Header {
   std::string_view preferred_prefix;
 
   static auto spelled(std::string sought) {
-    return [sought = std::move(sought)](const std::string& name) { return boost::iequals(visible_part(name), sought); };
+    return [sought = std::move(sought)](const std::string& name) { return is_spelled(name, sought); };
   }
   auto naming(std::string_view column) const {
     const auto preferred = spelled(std::string(preferred_prefix).append(column));
@@ -74,7 +88,7 @@ Header find_header(const std::string_view whole, std::string_view name, const Cs
   for (std::size_t line = 1; line <= kMostLinesAboveHeader + 1 && !content.empty(); ++line) {
     const std::size_t size = first_line_size(content);
     for (const char separator : {',', ';', '\t'}) {
-      Header header{cells_of(content.substr(0, size), separator), separator, line, content.substr(size),
+      Header header{names_in(cells_of(content.substr(0, size), separator)), separator, line, content.substr(size),
                     columns.preferred_prefix};
       std::vector<std::string_view> missing = required;
       std::erase_if(missing, [&](std::string_view column) { return header.has(column); });
@@ -103,21 +117,28 @@ bool could_group_thousands(std::string_view number, std::size_t mark) {
 
 class Cursor final : public CsvRow {
  public:
-  Cursor(std::string_view name, Header header)
-      : name_(name), header_(std::move(header)), records_(header_.body, header_.separator) {}
+  Cursor(std::string_view name, Header header, const CsvColumns& wanted)
+      : name_(name), header_(std::move(header)), wanted_(wanted), records_(header_.body, header_.separator) {
+    for (const auto* names : {&wanted.required, &wanted.optional}) {
+      for (const std::string_view column : *names) columns_.push_back({column});
+    }
+  }
 
-  void bind(std::string_view column) {
-    if (std::ranges::count_if(header_.names, header_.naming(column)) > 1)
-      throw Invalid("two columns are named {}", column);
-    if (header_.has(column)) columns_.push_back({column, header_.place_of(column)});
+  void bind_columns() {
+    for (Column& column : columns_) {
+      if (std::ranges::count_if(header_.names, header_.naming(column.name)) > 1)
+        throw Invalid("two columns are named {}", column.name);
+      column.place = header_.has(column.name) ? header_.place_of(column.name) : SIZE_MAX;
+    }
   }
 
   bool next() {
-    do {
-      if (!records_.next()) return false;
-      // Files that were joined repeat the header, each with its byte-order mark.
-    } while (std::ranges::equal(records_.cells(), header_.names, {}, without_invisibles, without_invisibles));
-    return true;
+    while (records_.next()) {
+      if (takes_header()) continue;
+      ++rows_below_header_;
+      return true;
+    }
+    return false;
   }
 
   void refuse_extra_cells() const {
@@ -130,6 +151,8 @@ class Cursor final : public CsvRow {
   bool has_column(std::string_view name) const override {
     return std::ranges::any_of(header_.names, Header::spelled(std::string(name)));
   }
+
+  bool follows_header() const override { return rows_below_header_ == 1; }
 
   std::string_view optional_text(std::string_view column) const override {
     const std::size_t found = index_of(column);
@@ -179,6 +202,30 @@ class Cursor final : public CsvRow {
     std::size_t doubtful_line = 0;
   };
 
+  // Files that were joined each bring their header, with its byte-order mark, and perhaps with other columns.
+  bool takes_header() {
+    const auto may_be_name = [&](std::string_view cell) {
+      const std::string_view name = wanted_.required.front();
+      cell = without_invisibles(cell);
+      return cell.size() >= name.size() && is_spelled(cell.substr(cell.size() - name.size()), name);
+    };
+    if (wanted_.required.empty() || std::ranges::none_of(records_.cells(), may_be_name)) return false;
+    Header later{.names = names_in(records_.cells()), .preferred_prefix = header_.preferred_prefix};
+    if (!std::ranges::all_of(wanted_.required, [&](std::string_view column) { return later.has(column); }))
+      return false;
+    // One name proves little: beside a column `id`, a column of countries may have Indonesia's code.
+    if (const std::size_t place = columns_.front().place;
+        wanted_.required.size() == 1 && later.place_of(wanted_.required.front()) != place &&
+        (place >= later.names.size() ||
+         !has_column(boost::to_lower_copy(later.names[place], std::locale::classic())))) {
+      return false;
+    }
+    header_.names = std::move(later.names);
+    rows_below_header_ = 0;
+    bind_columns();
+    return true;
+  }
+
   std::size_t index_of(std::string_view column) const {
     // A caller mostly passes the very literal that it gave for the header, which saves comparing the letters.
     const auto is_it = [column](const Column& bound) {
@@ -208,8 +255,10 @@ class Cursor final : public CsvRow {
 
   std::string_view name_;
   Header header_;
+  const CsvColumns& wanted_;
   CsvRecords records_;
   std::vector<Column> columns_;
+  std::size_t rows_below_header_ = 0;
   std::optional<char> decimal_mark_;
   bool mark_is_certain_ = header_.separator == ',';
   std::string respelled_;  // The last number that from_chars could not take as it stood.
@@ -225,16 +274,16 @@ std::string_view CsvRow::text(std::string_view column) const {
 
 void parse_csv(std::string_view content, std::string_view name, const CsvColumns& columns,
                const CsvRowHandler& handle) {
-  Cursor cursor(name, find_header(as_text(content, name), name, columns));
+  Cursor cursor(name, find_header(as_text(content, name), name, columns), columns);
   try {
-    for (const std::string_view column : columns.required) cursor.bind(column);
-    for (const std::string_view column : columns.optional) cursor.bind(column);
-    while (cursor.next()) {
+    cursor.bind_columns();
+    for (std::size_t skipped = 0; cursor.next();) {
       try {
         cursor.refuse_extra_cells();
         handle(cursor);
       } catch (const Invalid& cause) {
         if (!columns.skip) throw;
+        if (++skipped > kMostSkippedRows) throw Error("over {} rows are bad: {}", kMostSkippedRows, cause.what());
         columns.skip(cursor, fmt::format("{}: {}", cursor.where(), cause.what()));
       }
     }

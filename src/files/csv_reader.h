@@ -1,7 +1,8 @@
 // Reads CSV as people and spreadsheets save it (docs/studies.md, "Files").
 //
 // The header is the first row that names every required column, in any order and letter case. It also settles the
-// separator: comma, semicolon or tab. A title above it, repeats of it, blank rows and other columns are passed over.
+// separator: comma, semicolon or tab. A title above it, blank rows and other columns are passed over. In files that
+// were joined, each header counts for the rows below it.
 #pragma once
 
 #include <filesystem>
@@ -18,7 +19,8 @@ struct CsvColumns {
   std::vector<std::string_view> required;  // In lower case, as are the optional ones.
   std::vector<std::string_view> optional;
   std::string_view preferred_prefix;  // Where the header has a column's name with this before it, that one is read.
-  // If set, it gets each row that is Invalid, with a message that names it, and the reading goes on.
+  // If set, it gets each row that is Invalid, with a message that names it, and the reading goes on, for up to
+  // 10,000 of them.
   std::function<void(const CsvRow&, std::string)> skip;
 };
 
@@ -28,6 +30,7 @@ class CsvRow {
   virtual ~CsvRow() = default;
 
   virtual bool has_column(std::string_view name) const = 0;  // Whether the header has just this name.
+  virtual bool follows_header() const = 0;                   // Whether it is the first row below one.
 
   virtual std::string_view optional_text(std::string_view column) const = 0;  // Empty if the cell or column is.
   std::string_view text(std::string_view column) const;                       // Throws Invalid if empty.

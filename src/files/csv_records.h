@@ -13,12 +13,16 @@ namespace driftway {
 
 class CsvRecords {
  public:
+  static constexpr std::size_t kLongestRecordBytes = 1 << 20;
+  static constexpr std::size_t kMostCells = 1 << 14;  // A spreadsheet's whole width.
+
   CsvRecords(std::string_view content, char separator);
   CsvRecords(const CsvRecords&) = delete;
   CsvRecords& operator=(const CsvRecords&) = delete;
   ~CsvRecords() { csv_free(&parser_); }
 
-  // Moves to the next record with a cell that is not empty. False at the end. Throws Invalid on a quote left open.
+  // Moves to the next record with a cell that is not empty. False at the end. Throws Invalid on a quote left open,
+  // and past either limit.
   bool next();
 
   std::span<const std::string_view> cells() const { return cells_; }  // Less trailing empty ones. Valid until next().

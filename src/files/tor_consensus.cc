@@ -13,6 +13,10 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kIdentityBytes = 20;
+constexpr std::size_t kLongestTorLineBytes = 64 << 10;
+constexpr std::size_t kLargestSignaturesBytes = 256 << 10;
+constexpr std::size_t kMostRouters = 250'000;
+constexpr std::size_t kMostFlags = 12 * kMostRouters;  // Of all routers together.
 
 bool is_plain(std::string_view word) {
   return std::ranges::all_of(word, [](unsigned char letter) { return letter < 0x80 && std::isalnum(letter) != 0; });
@@ -72,10 +76,16 @@ class ConsensusReader {
     return true;
   }
 
-  void finish() const {
+  bool is_overfull() const {
+    return consensus.routers.size() + consensus.skipped.size() > kMostRouters || flags_ > kMostFlags;
+  }
+
+  void finish(std::string_view text) const {
     require(part_ != Part::kStart, "it is empty");
     require(ends_signed_ && !first_signature_.empty(),
             "it does not end with a whole signature, so it is cut short; get it again");
+    require(std::cmp_less_equal(text.end() - first_signature_.begin(), kLargestSignaturesBytes),
+            "its signatures are longer than any consensus has");
     require(is_consensus_, "it has no line \"vote-status consensus\"");
     require(consensus.valid_after != WallTime{} && consensus.valid_until != WallTime{},
             "it does not say when it is valid");
@@ -123,8 +133,11 @@ class ConsensusReader {
     require(router.addresses.ipv4.has_value(), "the router's address is not IPv4");
   }
 
-  static void take_detail(const TorWords& words, TorRouter& router) {
-    if (words[0] == "s") router.flags = flags_in(words);
+  void take_detail(const TorWords& words, TorRouter& router) {
+    if (words[0] == "s") {
+      flags_ += words.size() - 1;
+      router.flags = flags_in(words);
+    }
     if (words[0] == "a" && words.size() > 1 && !router.addresses.ipv6) {
       if (const IpAddress ip = parse_endpoint(words[1]).ip; family_of(ip) == kIpv6)
         router.addresses.ipv6 = std::get<Ipv6>(ip);
@@ -141,6 +154,7 @@ class ConsensusReader {
   Part part_ = Part::kStart;
   const char* start_ = nullptr;
   std::string_view first_signature_;  // Its keyword.
+  std::size_t flags_ = 0;
   bool is_microdesc_ = false;
   bool is_consensus_ = false;
   bool ends_signed_ = false;
@@ -154,6 +168,9 @@ ConsensusReader read_through(std::string_view text, std::string_view name) {
   std::size_t number = 0;
   for (const auto line : std::views::split(text, '\n')) {
     ++number;
+    if (line.size() > kLongestTorLineBytes || reader.is_overfull()) {
+      throw Error("{}, line {}: no consensus has so long a line, or so many routers or flags", name, number);
+    }
     const TorWords words = tor_words_of({line.begin(), line.end()});
     try {
       if (!words.empty()) reader.take(words);
@@ -164,7 +181,7 @@ ConsensusReader read_through(std::string_view text, std::string_view name) {
     }
   }
   try {
-    reader.finish();
+    reader.finish(text);
   } catch (const Invalid& cause) {
     throw Error("{}: {}", name, cause.what());
   }

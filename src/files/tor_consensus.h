@@ -11,6 +11,8 @@
 
 namespace driftway {
 
+inline constexpr std::size_t kLargestConsensusBytes = 64 << 20;  // Tor's has under 4 MB.
+
 struct TorRouter {
   std::string nickname;
   std::string fingerprint;  // 40 hex digits, in capitals.

@@ -14,6 +14,8 @@
 namespace driftway {
 namespace {
 
+constexpr std::size_t kLargestCertificatesBytes = 1 << 20;  // Some 400 certificates.
+
 // The `v3ident` of each, as Tor 0.4.9.11 has them.
 constexpr std::array kPublicAuthorities{
     "F533C81CEF0BC0267857C99B2F471ADF249FA232",  // moria1
@@ -113,7 +115,7 @@ bool check_tor_signatures(const SignedConsensus& consensus, const std::filesyste
   const std::filesystem::path certificates = tor_certificates_of(path);
   std::multimap<std::string, TorKey> keys;
   try {
-    keys = signing_keys_in(read_text_file(certificates), consensus.valid_until);
+    keys = signing_keys_in(read_text_file(certificates, kLargestCertificatesBytes), consensus.valid_until);
   } catch (const Error& cause) {
     throw Error("{}: its signatures cannot be checked without Tor's cached-certs beside it: {}", path.string(),
                 cause.what());

@@ -72,14 +72,21 @@ std::optional<fs::path> plain_file_at(const fs::path& path) {
 
 }  // namespace
 
-std::string read_file(const std::filesystem::path& path) {
+std::string read_file(const std::filesystem::path& path) { return read_file(path, SIZE_MAX); }
+
+std::string read_file(const std::filesystem::path& path, std::size_t most_bytes) {
+  const auto allow = [&](std::size_t bytes) {
+    if (bytes > most_bytes) throw Error("{} is longer than {} bytes", path.string(), most_bytes);
+    return bytes;
+  };
   const File file(std::fopen(path.c_str(), "rbe"));
   expect(file != nullptr, "read", path);
   std::string content;
   std::error_code no_size;  // As of a pipe.
-  if (const auto size = std::filesystem::file_size(path, no_size); !no_size) content.reserve(size);
+  if (const auto size = std::filesystem::file_size(path, no_size); !no_size) content.reserve(allow(size));
   std::array<char, 1 << 16> buffer{};
   while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file.get())) {
+    allow(content.size() + size);
     content.append(buffer.data(), size);
   }
   expect(std::ferror(file.get()) == 0, "read", path);

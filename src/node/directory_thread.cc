@@ -1,7 +1,5 @@
 #include "node/directory_thread.h"
 
-#include "files/whole_file.h"
-
 #include "node/rest.h"
 
 namespace driftway {
@@ -40,19 +38,26 @@ void DirectoryThread::follow(Shared& shared, const DirectoryFeed& feed, const st
     lock.lock();
     if (found) shared.restart_file = std::move(found);
   };
-  std::optional<DirectoryWatch> watch;
-  while (!watch) {
+  // Whatever fails here, even for lack of memory, is one maintainer's problem. The node goes on with the last copy.
+  Reading last;
+  for (std::optional<DirectoryWatch> watch;;) {
     try {
-      watch.emplace(feed, SystemClock().now(), stop);
-    } catch (const Error& cause) {
-      publish({.problem = cause.what()}, SteadyTime::max());
-      if (!rest(stop, feed.url.empty() ? kBetweenPolls : feed.between_downloads)) return;
+      if (watch) {
+        look_for_restart();
+        watch->poll(SystemClock().now(), stop);
+      } else {
+        watch.emplace(feed, SystemClock().now(), stop);
+      }
+      last = {watch->directory(), watch->problem(), watch->edition()};
+      publish(last, watch->excused_until());
+    } catch (const std::exception& cause) {
+      const bool is_worded = dynamic_cast<const Error*>(&cause) != nullptr;
+      last.problem = is_worded ? cause.what()
+                               : fmt::format("cannot take {}: {}",
+                                             feed.url.empty() ? feed.file.string() : feed.url.shown(), cause.what());
+      publish(last, SteadyTime::max());
     }
-  }
-  for (;; watch->poll(SystemClock().now(), stop)) {
-    publish({watch->directory(), watch->problem(), watch->edition()}, watch->excused_until());
-    if (!rest(stop, kBetweenPolls)) return;
-    look_for_restart();
+    if (!rest(stop, watch || feed.url.empty() ? kBetweenPolls : feed.between_downloads)) return;
   }
 }
 
@@ -64,13 +69,12 @@ std::optional<RestartFile> DirectoryThread::restart_file(bool is_wanted) {
 }
 
 std::optional<DirectoryThread::Reading> DirectoryThread::first_reading() {
-  if (ended_.wait_for(Seconds{}) == std::future_status::ready) ended_.get();  // Throws what ended it.
   const std::scoped_lock lock(shared_->mutex);
   if (shared_->has_tried) return shared_->reading;
   if (!feed_.url.empty() || SystemClock().now().steady < started_at_ + kHungAfter) return std::nullopt;
   shared_->has_tried = true;
   try {
-    DirectoryCopy spare = parse_directory(read_file(feed_.spare), feed_.spare.string(), feed_.trust);
+    DirectoryCopy spare = parse_directory(read_directory_text(feed_.spare), feed_.spare.string(), feed_.trust);
     shared_->reading = {std::make_shared<const Directory>(std::move(spare.directory)), when_late_, spare.edition};
   } catch (const Error&) {
     shared_->reading = {.problem = when_late_};
@@ -84,7 +88,6 @@ DirectoryThread::~DirectoryThread() {
 }
 
 DirectoryThread::Reading DirectoryThread::latest() const {
-  if (ended_.wait_for(Seconds{}) == std::future_status::ready) ended_.get();  // Throws what ended it.
   const std::scoped_lock lock(shared_->mutex);
   const SteadyTime now = SystemClock().now().steady;
   // The caller asks every second or so. If it has not, the whole process was paused, and the source has had no chance.

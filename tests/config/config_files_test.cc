@@ -278,6 +278,9 @@ TEST_F(FoundingTest, GivesStandingOnlyToOldClaimsOfTheSameCountry) {
   };
   EXPECT_EQ(standing_with("relay-0,DE,2026-05-31T23:59:59Z\nrelay-1,DE,2026-06-01"), std::pair(true, false));
   EXPECT_EQ(standing_with("relay-0,IS,2020-01-01\nrelay-1,de,2020-01-01\nx,DE,2020-01-01"), std::pair(false, true));
+  for (const std::string unknown : {"1970-01-01 00:00:00", "0001-01-01T00:00:00Z", "1899-12-30", "2001-01-01"}) {
+    EXPECT_EQ(standing_with("relay-0,DE,2004-01-01\nrelay-1,DE," + unknown), std::pair(true, false)) << unknown;
+  }
   for (const std::string date : {"01/02/2026", "2026-02-30", "2026-01-01T24:00:00", "26-01-01"}) {
     EXPECT_THAT(failure_of([&] { standing_with("relay-0,DE," + date); }), HasSubstr("line 2: ")) << date;
   }

@@ -1,5 +1,6 @@
 #include "directory/draft.h"
 
+#include "directory/directory_file.h"
 #include "directory/onionoo.h"
 #include "tests/support/fixtures.h"
 
@@ -40,6 +41,21 @@ TEST(DraftFromCsv, NamesBadRowsAndKeepsTheirRelaysAsTheyWere) {
   ASSERT_THAT(draft.relays, ElementsAre(Key("a"), Key("b"), Key("e")));
   EXPECT_EQ(draft.relays.at("b").listing, basis.last.at("b").listing);
   EXPECT_THAT(draft.doubts, ElementsAre());
+}
+
+TEST(DraftFromCsv, DoubtsAnEditionThatIsOlderThanTheOneThatItLastCopied) {
+  const auto at = [](int seconds) { return WallTime{Seconds{seconds}}; };
+  const auto draft_of = [&](const std::string& rows, int published, const DraftBasis& basis) {
+    return draft_from_csv(signed_directory_text(rows, {{}, at(published), at(99)}, SecretKey(KeySeed{1})), "d.csv",
+                          basis, at(9));
+  };
+  const std::string after_ban = "id,key,address\n" + row("a", "192.0.2.11");
+  const Draft last = draft_of(after_ban, 5, {});
+  const DraftBasis basis{.last = last.relays, .last_copied_time = last.copied_time};
+  EXPECT_THAT(draft_of(three_rows(), 4, basis).doubts, ElementsAre(HasSubstr("had a newer one")));
+  EXPECT_THAT(draft_of(three_rows(), 6, basis).doubts, ElementsAre());
+  EXPECT_THAT(draft_of(after_ban, 3, basis).doubts, ElementsAre());
+  EXPECT_EQ(draft_of(after_ban, 3, basis).copied_time, at(5));
 }
 
 TEST(DraftFromCsv, TakesNoPlaceholderForAKey) {

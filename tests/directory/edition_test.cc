@@ -1,5 +1,6 @@
 // Signed editions, and what a node does with one.
 #include "directory/directory_watch.h"
+#include "directory/source.h"
 #include "files/patch.h"
 #include "tests/support/fixtures.h"
 
@@ -43,6 +44,36 @@ struct Following : testing::Test {
                      .trust = {kNetwork, maintainer().public_key()},
                      .spare = scratch / "spare.csv"};
 };
+
+TEST_F(Following, AFreshEditionBoundsTheNext) {
+  const std::string large = edition_text(5, kNoon + Seconds{1}) + std::string(9 << 20, '\n');
+  DirectoryWatch watch = start_on(edition_text(4, kNoon));
+  EXPECT_EQ(relays_after(watch, large), 4);
+  EXPECT_THAT(watch.problem(), HasSubstr("is longer than"));
+  watch.poll({kNoon + Seconds{61}});
+  EXPECT_EQ(watch.directory()->by_id.size(), 5);
+}
+
+TEST_F(Following, AMaintainersKeyBuysNoLongerRowsOrCells) {
+  DirectoryWatch watch = start_on(edition_text(4, kNoon));
+  const std::string start = "r," + to_hex(PublicKey{}) + ",192.0.2.1";
+  for (const auto& [row, cause] : {std::pair(start + std::string(20'000, ','), "over 16384 cells"),
+                                   {start + std::string(2000, ' ') + "::1", "address: it is too long"},
+                                   {std::string(2 << 20, 'r') + start, "the row is longer"}}) {
+    const Edition next{kNetwork, kNoon + Seconds{1}, kNoon + Seconds{60}};
+    EXPECT_EQ(relays_after(watch, signed_directory_text(plain_text(0) + row + "\n", next, maintainer())), 4);
+    EXPECT_THAT(watch.problem(), HasSubstr(cause));
+  }
+}
+
+TEST_F(Following, ASpareStaysWithItsKeyWhenTheSettingsChange) {
+  const std::array keys{SecretKey(KeySeed{1}), SecretKey(KeySeed{2}), SecretKey(KeySeed{3})};
+  const auto source = [&](std::size_t maintainer) { return DirectorySource{.key = keys.at(maintainer).public_key()}; };
+  const auto first = scratch.write("last-good-directory.csv", edition_text(1, kNoon, kNetwork, keys[0]));
+  const auto second = scratch.write("last-good-directory-2.csv", edition_text(1, kNoon, kNetwork, keys[1]));
+  EXPECT_THAT(spares_for(std::array{source(2), source(1), source(0)}, first.parent_path()),
+              testing::ElementsAre(scratch / "last-good-directory-3.csv", second, first));
+}
 
 std::string marked_text(int relays) { return plain_text(relays) + "\n"; }
 

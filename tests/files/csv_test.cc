@@ -137,6 +137,22 @@ TEST(CsvRecords, SplitsPlainLinesAsLibcsvDoes) {
   }));
 }
 
+TEST(CsvReader, ReadsEachOfSeveralJoinedFilesByItsOwnHeader) {
+  const Rows expected{{"a", {{'D', 'E'}, {501, 87}}}, {"b", {{'I', 'S'}, {641, -219}}}};
+  const std::string narrow = "id,country,lat,lon\na,DE,50.1,8.7\n";
+  const std::string wide = "\ufeffNote,Lon,Lat,Country,ID\nx,-21.9,64.1,IS,b\n";
+  EXPECT_EQ(read(narrow + wide), expected);
+  EXPECT_EQ(read(wide + narrow), (Rows{expected[1], expected[0]}));
+
+  std::vector<std::string> ids;
+  parse_csv("id,country\na,ID\ncountry,id\nID,b\n", "bans.csv", {{"id"}},
+            [&](CsvRow& row) { ids.emplace_back(row.text("id")); });
+  EXPECT_THAT(ids, ElementsAre("a", "b"));
+  EXPECT_THROW(parse_claims_csv(narrow + "id,country,lat,lon,reason,score,margin\nb,IS,64,-22\n", "roster.csv", {"id"},
+                                [](CsvRow&, const Claim&) {}),
+               Error);
+}
+
 TEST(ClaimProblem, NamesTheLikelySlip) {
   EXPECT_FALSE(claim_problem(make_claim("SG", 1.29, 103.85)));
   EXPECT_THAT(*claim_problem(make_claim("DE", 8.68, 50.11)), HasSubstr("swapped"));

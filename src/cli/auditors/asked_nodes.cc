@@ -90,7 +90,7 @@ std::string AskedNodes::file_of_epoch(HttpClient& node, std::string_view epoch, 
   std::string body = epoch == "latest"
                          ? download_newest(node, file, [](const std::string& notice) { tell("{}", notice); })
                          : node.get(fmt::format("/v1/epochs/{}/{}", url_escaped(epoch), file)).required();
-  check_network_of(Json::parse(body, nullptr, false));
+  check_network_of(parse_json_or_null(body, "a node"));
   return body;
 }
 

@@ -155,7 +155,7 @@ std::string explanation_from(const Url& url, const ExplainOptions& options, When
     throw;
   }
   try {
-    return explanation_as_asked(Json::parse(body), options);
+    return explanation_as_asked(parse_json(body, url.shown()), options);
   } catch (const Json::exception&) {
     throw Error("{} did not answer as a Driftway Audit node does", url);
   }

@@ -36,7 +36,7 @@ NodesSheet sheet_from(const Egress& egress, const Url& node, const std::string& 
   Download answer = asked.get(target, client::kNotCaughtUp);
   const bool is_of_held = answer.cause.contains(client::kNotCaughtUp);
   if (is_of_held) answer = asked.get(client::held_path(target));
-  Json sheet = Json::parse(answer.required(), nullptr, false);
+  Json sheet = parse_json_or_null(answer.required(), node.shown());
   const auto is_like_the_first = [&](const Json& row) {
     return row.is_object() && row.size() == sheet["rows"][0].size();
   };

@@ -79,7 +79,7 @@ void run_preview(const PreviewOptions& options) {
     HttpClient node(options.asked.egress(), url, kPreviewPatience, when_busy);
     const std::string body = options.asked.file_of_epoch(node, options.epoch, file);
     try {
-      const Json answer = Json::parse(body);
+      const Json answer = parse_json(body, url.shown());
       text = options.format == "json"  ? answer.dump(2, ' ', true) + "\n"
              : options.format == "csv" ? preview_csv(answer)
                                        : preview_text(answer, claim.country);

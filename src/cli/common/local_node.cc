@@ -26,7 +26,7 @@ bool awaits_assessment(const LocalNode& node) {
 
 LocalNode LocalNode::at(const Egress& egress, const Url& url) {
   const auto get = [&](const char* path, const char* field) {
-    Json answer = Json::parse(download(egress, url, path).required(), nullptr, false);
+    Json answer = parse_json_or_null(download(egress, url, path).required(), url.shown());
     if (!answer.contains(field)) throw Error("{} is not a Driftway Audit node", url);
     return answer;
   };

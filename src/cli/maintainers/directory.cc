@@ -21,11 +21,12 @@ using ListedRows = std::vector<std::vector<std::string>>;
 
 Draft draft_of(const DirectoryOptions& options, std::string_view network_name, const DraftBasis& basis, WallTime now) {
   if (!options.directory.empty()) {
-    return draft_from_csv(read_file(options.directory), options.directory.string(), basis, now);
+    return draft_from_csv(read_directory_text(options.directory), options.directory.string(), basis, now);
   }
-  const TorConsensus source = options.onionoo.empty()
-                                  ? parse_tor_consensus(read_file(options.consensus), options.consensus)
-                                  : parse_onionoo_details(read_text_file(options.onionoo), options.onionoo.string());
+  const TorConsensus source =
+      options.onionoo.empty()
+          ? parse_tor_consensus(read_file(options.consensus, kLargestConsensusBytes), options.consensus)
+          : parse_onionoo_details(read_text_file(options.onionoo, kLargestOnionooBytes), options.onionoo.string());
   std::vector<std::string> skipped;
   const std::vector<std::filesystem::path> paths(options.requests.begin(), options.requests.end());
   Draft draft = draft_from_tor(source, read_endorsed_requests(network_name, paths, skipped), basis, now);
@@ -123,7 +124,9 @@ void run_directory(const DirectoryOptions& options) {
     try {
       const Edition last = parse_directory(text, name, {network->id, key->public_key()}).edition.value_or(Edition{});
       refuse_future_edition(last, name, now);
-      basis.last_source_time = source_time_of(text, name);
+      const SourceTimes sources = source_times_of(text, name);
+      basis.last_source_time = sources.tor_list;
+      basis.last_copied_time = sources.edition.value_or(last.published_at);
       published_at = std::max(now, last.published_at + Seconds{1});
     } catch (const Error& cause) {
       throw Error("{}. --out must hold the last edition: restore that, or move the file away to start afresh",
@@ -169,8 +172,10 @@ void run_directory(const DirectoryOptions& options) {
   }
   const WallTime valid_until = published_at + options.valid_epochs * network->genesis.epoch_length;
   const Edition edition{network->id, published_at, std::min(valid_until, draft.valid_until.value_or(valid_until))};
-  const std::string next =
-      signed_directory_text(edition_rows(draft.relays, draft.network_size), edition, *key, draft.source_time);
+  const std::string next = signed_directory_text(edition_rows(draft.relays, draft.network_size), edition, *key,
+                                                 {draft.source_time, draft.copied_time});
+  parse_directory(next, "the new edition", {network->id, key->public_key()});  // As a node will.
+  if (next.size() > kLargestDirectoryBytes) throw Error("the new edition is longer than any node takes");
   if (!text.empty()) {
     write_file_atomically(options.out.string() + kPatchSuffix, text_of(make_patch(bytes_of(next), bytes_of(text))));
   }

@@ -135,7 +135,8 @@ class RelayChecks {
     const std::string epoch = hosted.at("epoch").dump();
     const std::string& id = relay.description.id;
     const std::string path = fmt::format("/v1/epochs/{}/explanation?relay={}", epoch, url_escaped(id));
-    const Json explanation = Json::parse(download(facts_.running->egress, facts_.running->url, path).required());
+    const Json explanation =
+        parse_json(download(facts_.running->egress, facts_.running->url, path).required(), "the node");
     int asked = 0;
     int answered = 0;
     for (const Json& witness : explanation.at("witnesses")) {

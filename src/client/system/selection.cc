@@ -21,7 +21,7 @@ class LastConsensus {
   }
 
   std::shared_ptr<const TorConsensus> at(const std::filesystem::path& path) {
-    std::string text = read_file(path);
+    std::string text = read_file(path, kLargestConsensusBytes);
     const std::scoped_lock lock(mutex_);
     if (!parsed_ || text != text_) {
       if (is_exiting_) throw Cancelled();

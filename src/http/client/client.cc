@@ -23,13 +23,13 @@ const std::string& Download::required() const {
 HttpClient::HttpClient(const Egress& egress, Url base, Milliseconds patience, WhenBusy when_busy)
     : base_(std::move(base)), when_busy_(when_busy), transfer_(std::make_shared<HttpTransfer>(egress, patience)) {}
 
-Download HttpClient::get(std::string_view path, std::string_view lasting_cause) {
+Download HttpClient::get(std::string_view path, std::string_view lasting_cause, std::size_t most_bytes) {
   long status = 0;
   const auto deadline = HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload;
   const int most_attempts = when_busy_ == WhenBusy::kWait ? kMostAttemptsWhenWaiting : kMostAttempts;
   Seconds waited{};
   for (int attempts = 0;;) {
-    transfer_->prepare(base_, path, deadline);
+    transfer_->prepare(base_, path, deadline, most_bytes);
     status = transfer_->status(transfer_->perform());
     if (status != std::to_underlying(HttpStatus::kOk) && !lasting_cause.empty() &&
         transfer_->stated_cause() == lasting_cause) {

@@ -30,6 +30,7 @@ class ServerBusy : public Error {
 };
 
 inline constexpr Seconds kDefaultSourcePatience{20};
+inline constexpr std::size_t kLargestAnswerBytes = 128 << 20;  // A state of the largest roster has 85 MB.
 
 // A node or a mirror, over HTTP or HTTPS. It keeps its connection between downloads. For one thread at a time.
 class HttpClient {
@@ -39,7 +40,8 @@ class HttpClient {
 
   // Waits out a few answers of 429. Throws Error, naming the URL, for every other outcome than 200 and 404.
   // An error whose stated cause is `lasting_cause` is not waited out, and counts as a 404.
-  Download get(std::string_view path, std::string_view lasting_cause = {});
+  Download get(std::string_view path, std::string_view lasting_cause = {},
+               std::size_t most_bytes = kLargestAnswerBytes);
 
  private:
   Url base_;

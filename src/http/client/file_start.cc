@@ -6,25 +6,38 @@
 
 namespace driftway {
 
-std::string download_start(const Egress& egress, const Url& url, std::size_t enough_bytes, std::uint32_t mbit,
-                           const std::stop_token& stop) {
+namespace {
+
+struct WantedPart {
+  std::size_t most_bytes = 0;
+  std::size_t enough_bytes = SIZE_MAX;
+  bool asks_for_range = false;
+  std::function<void(std::string_view)> check = [](std::string_view) {};
+};
+
+std::string download_part(const Egress& egress, const Url& url, WantedPart wanted, std::uint32_t mbit,
+                          const std::stop_token& stop) {
   constexpr int kBetweenLooksMs = 100;
   constexpr long kPartialContent = 206;
   constexpr long kRangeNotSatisfiable = 416;
   HttpTransfer transfer(egress, kDefaultSourcePatience);
-  CURL* handle = transfer.prepare(url, "", HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload);
+  CURL* handle =
+      transfer.prepare(url, "", HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload, wanted.most_bytes);
   curl_easy_setopt(handle, CURLOPT_MAX_RECV_SPEED_LARGE, curl_off_t{mbit} * 1'000'000 / 8);
-  if (enough_bytes != kWholeFile) {  // A server that takes ranges then sends no more. Part of a gzip would not decode.
-    curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("0-{}", enough_bytes - 1).c_str());
+  if (wanted.asks_for_range) {  // A server that takes ranges then sends no more. Part of a gzip would not decode.
+    curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("0-{}", wanted.enough_bytes - 1).c_str());
     curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "identity");
   }
   const auto is_the_file = [](long status) {
     return status == std::to_underlying(HttpStatus::kOk) || status == kPartialContent;
   };
-  const auto has_enough = [&] { return transfer.body().size() >= enough_bytes && is_the_file(transfer.answered()); };
+  const auto has_enough = [&] {
+    return transfer.body().size() >= wanted.enough_bytes && is_the_file(transfer.answered());
+  };
   // One call of libcurl goes on reading for as long as the server keeps up, which can be megabytes.
   transfer.check_growth_by([&](std::size_t /*bytes*/) {
     if (has_enough()) throw Error("the rest is not wanted");
+    if (is_the_file(transfer.answered())) wanted.check(transfer.body());
   });
   const auto hang_up = [handle](CURLM* running) {
     curl_multi_remove_handle(running, handle);
@@ -43,13 +56,26 @@ std::string download_start(const Egress& egress, const Url& url, std::size_t eno
       }
       const long status = transfer.status(ended->data.result);
       if (is_the_file(status)) return std::move(transfer.body());
-      if (status == kRangeNotSatisfiable && enough_bytes != kWholeFile)
-        return download_start(egress, url, kWholeFile, mbit, stop);
+      if (status == kRangeNotSatisfiable && std::exchange(wanted.asks_for_range, false))
+        return download_part(egress, url, std::move(wanted), mbit, stop);
       throw Error("{}", transfer.cause());
     }
     curl_multi_poll(multi.get(), nullptr, 0, kBetweenLooksMs, nullptr);
   }
   throw Error("the download of {} was broken off", url);
+}
+
+}  // namespace
+
+std::string download_start(const Egress& egress, const Url& url, std::size_t enough_bytes, std::uint32_t mbit,
+                           const std::stop_token& stop) {
+  constexpr std::size_t kSlackBytes = 1 << 20;  // For the last piece, or an error's page.
+  return download_part(egress, url, {enough_bytes + kSlackBytes, enough_bytes, true}, mbit, stop);
+}
+
+std::string download_whole(const Egress& egress, const Url& url, std::size_t most_bytes, std::uint32_t mbit,
+                           const std::stop_token& stop, const std::function<void(std::string_view)>& check) {
+  return download_part(egress, url, {.most_bytes = most_bytes, .check = check}, mbit, stop);
 }
 
 }  // namespace driftway

@@ -6,6 +6,11 @@
 #include "http/message.h"
 
 namespace driftway {
+namespace {
+
+constexpr std::size_t kLargestReplyToPostBytes = 16 << 20;  // A webhook may send the body back.
+
+}  // namespace
 
 void post_json(const Egress& egress, const Url& url, const std::string& body, const std::string& key,
                Seconds patience) {
@@ -15,7 +20,8 @@ void post_json(const Egress& egress, const Url& url, const std::string& body, co
       curl_slist_free_all);
   HttpTransfer transfer(egress, patience);
   CURL* curl = transfer.prepare(url, url.with_secret().ends_with('/') ? "/" : "",
-                                HttpTransfer::Clock::now() + patience + Seconds{body.size() / kSlowestBytesASecond});
+                                HttpTransfer::Clock::now() + patience + Seconds{body.size() / kSlowestBytesASecond},
+                                kLargestReplyToPostBytes);
   curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 0L);  // It would go on as a GET, and that success would lose the body.
   curl_easy_setopt(curl, CURLOPT_USERAGENT, "driftway-audit");
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
@@ -27,7 +33,8 @@ void post_json(const Egress& egress, const Url& url, const std::string& body, co
 
 void post_to_node(const Egress& egress, const Url& node, std::string_view path, const std::string& body) {
   HttpTransfer transfer(egress, kDefaultSourcePatience);
-  CURL* curl = transfer.prepare(node, path, HttpTransfer::Clock::now() + kDefaultSourcePatience);
+  CURL* curl =
+      transfer.prepare(node, path, HttpTransfer::Clock::now() + kDefaultSourcePatience, kLargestReplyToPostBytes);
   curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 0L);
   curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
   if (transfer.status(transfer.perform()) / 100 != 2) throw Error("{}", transfer.cause());

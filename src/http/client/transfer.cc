@@ -47,6 +47,9 @@ HttpTransfer::HttpTransfer(Egress egress, Milliseconds patience) : egress_(std::
   if (!egress_.ca_file().empty()) {
     curl_easy_setopt(curl, CURLOPT_CAINFO, egress_.ca_file().c_str());
     curl_easy_setopt(curl, CURLOPT_PROXY_CAINFO, egress_.ca_file().c_str());
+    // Or libcurl would also trust the folder of authorities that it was built with.
+    curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
+    curl_easy_setopt(curl, CURLOPT_PROXY_CAPATH, nullptr);
   }
 }
 

@@ -19,7 +19,6 @@ class HttpTransfer {
  public:
   using Clock = std::chrono::steady_clock;
   static constexpr std::chrono::minutes kLongestDownload = kLongestDownloadTime;
-  static constexpr std::size_t kLargestDownloadBytes = 128 << 20;  // A state of the largest roster has 85 MB.
 
   // `patience` is as in DownloadPace. No name that goes to a proxy, and no .onion name, goes to a resolver.
   HttpTransfer(Egress egress, Milliseconds patience);
@@ -29,8 +28,7 @@ class HttpTransfer {
   // Returns the handle to run. `base` is a URL or HOST:PORT. A redirect is followed only to https, whose
   // certificate keeps a server from steering the caller to a private host, and only from a `base` that is a URL, and
   // not reached around a proxy. `largest_bytes` bounds the body once it is unzipped.
-  CURL* prepare(const Url& base, std::string_view path, Clock::time_point deadline,
-                std::size_t largest_bytes = kLargestDownloadBytes);
+  CURL* prepare(const Url& base, std::string_view path, Clock::time_point deadline, std::size_t largest_bytes);
 
   // Whether the request that has just ended is to be run again as it is. Some HTTP proxies, such as Tor's, take only
   // CONNECT, and others allow that only for HTTPS. So it is tried once the proxy has turned a plain request away.

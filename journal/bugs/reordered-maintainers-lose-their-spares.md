@@ -1,0 +1,8 @@
+# Reordering `directory` forgets the last editions
+
+Status: fixed
+
+- **Found by** a model. Reading the code showed that a node then had no copy to start on, and would take an older edition from each maintainer who had moved in the list.
+- **Cause.** Spare copies were named by their place in the list.
+- **Mended.** Each maintainer gets the newest spare that its key has signed, whatever that file's number.
+- **Test.** `Following.ASpareStaysWithItsKeyWhenTheSettingsChange`.
