@@ -5,6 +5,7 @@
 #include "api/verdict_text.h"
 #include "base/quoted_text.h"
 #include "explain/relay_lookup.h"
+#include "files/relay_name.h"
 #include "files/utc_time.h"
 #include "http/client/url_text.h"
 
@@ -38,14 +39,17 @@ std::string id_in_roster(const Call& call, const std::string& name) {
 }
 
 Sheet relay_sheet(const Call& call) {
-  std::string id = url_unescaped(call.text("relay"));
+  const std::string name = url_unescaped(call.text("relay"));
   const Period period(call);
   const EpochRange asked = period.epochs();
-  std::vector<Stretch> stretches = call.sources.history->stretches(id, asked);
-  if (std::ranges::none_of(stretches, [](const Stretch& each) { return std::holds_alternative<Mark>(each.said); })) {
-    id = id_in_roster(call, id);
+  std::string id;
+  std::vector<Stretch> stretches;
+  const auto has_trace = [&](const std::string& tried) {
+    id = tried;
     stretches = call.sources.history->stretches(id, asked);
-  }
+    return std::ranges::any_of(stretches, [](const Stretch& each) { return std::holds_alternative<Mark>(each.said); });
+  };
+  if (std::ranges::none_of(ids_meant_by(name), has_trace)) has_trace(id_in_roster(call, name));
   const std::vector<EpochNote> notes = call.sources.history->notes(asked);
   const auto close_of = [&](Epoch epoch) {
     const auto note = std::ranges::lower_bound(notes, epoch, {}, &EpochNote::epoch);

@@ -22,6 +22,14 @@ std::vector<EpochNote> with_likely_dates(std::vector<EpochNote> notes) {
   return notes;
 }
 
+// People type 12:00+01:00, and a query reads that plus sign as a space.
+std::string with_offset_sign(std::string time) {
+  const std::size_t space = time.rfind(' ');
+  const bool is_after_minutes = space != std::string::npos && space > time.find(':');
+  if (is_after_minutes && std::isdigit(static_cast<unsigned char>(time[space + 1])) != 0) time[space] = '+';
+  return time;
+}
+
 }  // namespace
 
 Epoch end_of_any_log(const Call& call) {
@@ -54,7 +62,7 @@ Period::Period(const Call& call)
 
 std::optional<Period::Bound> Period::bound_of(const Call& call, const char* name) {
   if (!call.parameters.contains(name)) return std::nullopt;
-  const std::string text = url_unescaped(call.text(name));
+  const std::string text = with_offset_sign(url_unescaped(call.text(name)));
   if (text.find_first_not_of("0123456789") == std::string::npos) {
     constexpr EpochRange kDatesAndUnixTimes{{19'700'101}, {4'000'000'000}};
     const Epoch epoch{call.number(name)};

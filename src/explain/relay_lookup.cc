@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "files/relay_name.h"
+
 namespace driftway {
 namespace {
 
@@ -37,14 +39,18 @@ Contact Contact::of(const Relay& relay) {
 }
 
 std::vector<RelayIndex> relays_called(const Roster& roster, std::string_view name) {
-  if (const std::optional<RelayIndex> relay = find_relay(roster, name)) return {*relay};
+  for (const std::string& id : ids_meant_by(name)) {
+    if (const std::optional<RelayIndex> relay = find_relay(roster, id)) return {*relay};
+  }
   return relays_at(roster | std::views::transform(Contact::of), name);
 }
 
 std::vector<RelayIndex> relays_called(std::span<const Audited> relays, std::span<const Contact> contacts,
                                       std::string_view name) {
-  const auto found = std::ranges::lower_bound(relays, name, {}, &Audited::id);
-  if (found != relays.end() && found->id == name) return {{static_cast<std::uint32_t>(found - relays.begin())}};
+  for (const std::string& id : ids_meant_by(name)) {
+    const auto found = std::ranges::lower_bound(relays, id, {}, &Audited::id);
+    if (found != relays.end() && found->id == id) return {{static_cast<std::uint32_t>(found - relays.begin())}};
+  }
   return relays_at(contacts, name);
 }
 

@@ -6,8 +6,8 @@
 
 namespace driftway {
 
-// The relay with this id, or else those at this IP address. A port narrows them to those that use it. If none does it
-// is passed over, since the port that clients know a relay by is not in the roster.
+// The relay with this id or fingerprint, or else those at this IP address. A port narrows them to those that use it. If
+// none does it is passed over, since the port that clients know a relay by is not in the roster.
 std::vector<RelayIndex> relays_called(const Roster& roster, std::string_view name);
 
 // The same without a roster, which takes ten times the memory.

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "files/relay_name.h"
 #include "files/utc_time.h"
 
 namespace driftway::watch {
@@ -17,9 +18,12 @@ constexpr std::size_t kMessageIdDigits = 20;
 constexpr const char* kPassedOverField = "passed_over_since_ms";  // Release 0.4.0 did not save it.
 constexpr Milliseconds kPassedOverForLong = std::chrono::days{1};
 
-const Finding* finding_in(const Verdict& verdict, const std::string& id) {
-  const auto row = std::ranges::lower_bound(verdict.relays, id, {}, &Audited::id);
-  return row == verdict.relays.end() || row->id != id ? nullptr : &verdict.findings[row - verdict.relays.begin()];
+const Finding* finding_in(const Verdict& verdict, const std::string& name) {
+  for (const std::string& id : ids_meant_by(name)) {
+    const auto row = std::ranges::lower_bound(verdict.relays, id, {}, &Audited::id);
+    if (row != verdict.relays.end() && row->id == id) return &verdict.findings[row - verdict.relays.begin()];
+  }
+  return nullptr;
 }
 
 Condition condition_in(const Verdict& verdict, const std::string& id) {

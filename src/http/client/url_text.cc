@@ -31,9 +31,10 @@ std::string url_escaped(std::string_view text) {
 }
 
 std::string url_unescaped(std::string_view text) {
+  std::string spaced(text);
+  std::ranges::replace(spaced, '+', ' ');
   int size = 0;
-  const CurlText plain(curl_easy_unescape(nullptr, std::string(text).c_str(), static_cast<int>(text.size()), &size),
-                       curl_free);
+  const CurlText plain(curl_easy_unescape(nullptr, spaced.c_str(), static_cast<int>(text.size()), &size), curl_free);
   return {plain.get(), static_cast<std::size_t>(size)};
 }
 

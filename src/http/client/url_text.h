@@ -5,7 +5,7 @@
 
 namespace driftway {
 
-// Percent-encoding, for ids. A plus sign is only a plus sign.
+// For the values of a query, in which a plus sign stands for a space.
 std::string url_escaped(std::string_view text);
 std::string url_unescaped(std::string_view text);
 
