@@ -1,5 +1,7 @@
 #include "lab/sim/machine.h"
 
+#include "protocol/revival.h"
+
 namespace driftway::sim {
 namespace {
 
@@ -128,6 +130,9 @@ std::optional<Admission> Machine::step(Event event) {
   try {
     const Time now = timeline_.now();
     effects = protocol_->step({kBeginning + now + clock_error, kSteadyBeginning + now - steady_lag}, std::move(event));
+    for (const std::string& warning : effects.warnings) {
+      if (warning.starts_with(kStartedAfresh)) throw Error("{}", warning);
+    }
   } catch (const Violation&) {
     throw;
   } catch (const std::exception& failure) {

@@ -3,6 +3,7 @@
 #include "protocol/common/open_context.h"
 #include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/table_flood.h"
+#include "protocol/revival.h"
 #include "protocol/sync/catch_up.h"
 #include "protocol/sync/checkpoint.h"
 #include "protocol/sync/sync_server.h"
@@ -304,8 +305,13 @@ std::vector<Write> prepare_store(const Network& network, const Archive& archive,
 std::unique_ptr<Protocol> make_protocol(const std::shared_ptr<const Network>& network, NodeSettings settings,
                                         std::shared_ptr<const Directory> directory, const Archive& archive,
                                         const Digest& entropy, std::function<Digest()> fresh_entropy) {
-  return std::make_unique<Node>(network, std::move(settings), std::move(directory), archive, entropy,
-                                std::move(fresh_entropy));
+  const auto fresh = std::make_shared<std::function<Digest()>>(std::move(fresh_entropy));  // A copy might repeat it.
+  const auto start = [network, settings = std::move(settings), &archive, fresh](
+                         std::shared_ptr<const Directory> its_directory, const Digest& its_entropy) {
+    return std::make_unique<Node>(network, settings, std::move(its_directory), archive, its_entropy,
+                                  [fresh] { return (*fresh)(); });
+  };
+  return std::make_unique<Revival>(start, std::move(directory), entropy);
 }
 
 }  // namespace driftway

@@ -44,6 +44,8 @@ class Outbox {
         return {[alive, then, result = work()]() mutable {
           if (!alive.expired()) then(std::move(result));
         }};
+      } catch (const Invalid& cause) {  // Work on unchecked bytes has its own objection_to, so a quorum signed these.
+        return {[text = std::string(cause.what())] { throw Error("{}", text); }};
       } catch (...) {
         return {[failure = std::current_exception()] { std::rethrow_exception(failure); }};
       }

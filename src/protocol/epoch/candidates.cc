@@ -3,6 +3,17 @@
 #include "protocol/common/open_context.h"
 
 namespace driftway {
+namespace {
+
+// In all that does not depend on the body.
+bool fits(const Context& context, const Header& header) {
+  return header.network == context.network->id && header.epoch == context.epoch() &&
+         header.previous_block == context.state.previous_block && header.state == context.state_hash &&
+         header.relays == context.state.roster.size() && header.has_parts_tree != context.has_old_form() &&
+         header.has_paged_state != context.state.has_old_form();
+}
+
+}  // namespace
 
 void Candidates::restore(Block block) { remember(hold_block(std::move(block))); }
 
@@ -31,8 +42,14 @@ void Candidates::remember(std::shared_ptr<const Block> block) {
 
 void Candidates::pursue(const std::vector<Digest>& wanted, Seat leader) {
   std::erase_if(fetches_, [&](const auto& fetch) { return std::ranges::count(wanted, fetch.first) == 0; });
+  // Until an honest seat has listed, a leader could only fill the lines of members that are still probing.
+  if (!peers_.own().has_reached(context_->epoch(), Stage::kClosed) &&
+      pool_.held({Kind::kList}).count() < context_->thresholds.one_honest()) {
+    return;
+  }
   for (const Digest& hash : wanted) {
     if (!is_lacking(hash) || invalid_.contains(hash)) continue;
+    proposers_.try_emplace(hash, leader);
     fetch(hash, peers_.link_to(leader));
   }
 }
@@ -45,10 +62,14 @@ void Candidates::pursue_final(const Digest& hash) {
 }
 
 void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
-  const auto [found, is_new] = fetches_.try_emplace(hash, outbox_, peers_, pool_, context_->epoch(), hash);
+  const auto [found, is_new] =
+      fetches_.try_emplace(hash, outbox_, peers_, pool_, context_->epoch(), context_->keys.size(), hash);
   BlockFetch& fetch = found->second;
-  for (const auto& [link, pushed] : pushed_) {
+  if (!pursuing_final_ && fetch.puzzle().is_too_large()) return refuse(hash, "it is larger than any valid one");
+  for (const auto& [leader, from] : pushed_) {
+    const auto& [link, pushed] = from;
     if (!is_new || pushed.header.hash() != hash) continue;
+    if (!takes(pushed.header)) return;
     std::optional<Block> block;
     peers_.on_behalf_of(link, [&] { block = fetch.begin_with(link, pushed); });
     if (block) return on_fetched(std::move(*block));
@@ -56,12 +77,29 @@ void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
   fetch.advance(pursuing_final_, proposer);
 }
 
-void Candidates::on_pushed(LinkId link, Outline outline) {
-  std::erase_if(pushed_, [this](const auto& other) { return !peers_.all().contains(other.first); });
-  pushed_[link] = std::move(outline);
+// A final block that does not fit is fetched all the same, and shows that this node's state is not the network's.
+bool Candidates::takes(const Header& header) {
+  if (pursuing_final_ || fits(*context_, header)) return true;
+  if (const Digest hash = header.hash(); fetches_.contains(hash)) refuse(hash, "its header is not of this epoch");
+  return false;
+}
+
+void Candidates::refuse(const Digest& hash, std::string_view objection) {
+  invalid_.insert(hash);
+  outbox_.count("invalid_blocks");
+  outbox_.warn(fmt::format("epoch {}: the leader {:?} proposed an invalid block: {}", context_->epoch().value,
+                           context_->state.committee[proposers_.at(hash).value].description.id, objection));
+  if (!pursuing_final_) fetches_.erase(hash);
+  outbox_.effects.wake_at = outbox_.now.steady;  // Its view is over.
+}
+
+void Candidates::on_pushed(LinkId link, Seat leader, Outline outline) {
+  std::erase_if(pushed_, [this](const auto& other) { return !peers_.all().contains(other.second.first); });
+  pushed_[leader] = {link, std::move(outline)};
 }
 
 void Candidates::on_message(LinkId link, const Message& message) {
+  if (const auto* outline = std::get_if<Outline>(&message); outline != nullptr && !takes(outline->header)) return;
   for (auto& [hash, fetch] : fetches_) {
     std::optional<Block> block = fetch.on_message(link, message);
     if (fetch.gained_at() == outbox_.now.steady) last_gained_ = {hash, outbox_.now.steady};
@@ -103,11 +141,7 @@ void Candidates::check(Block block) {
         const Digest hash = shared->header.hash();
         checking_.erase(hash);
         if (!objection && !pursuing_final_ && !held_.contains(hash)) journal_.keep(*shared);
-        if (!objection) return remember(shared);
-        invalid_.insert(hash);
-        outbox_.count("invalid_blocks");
-        outbox_.warn(
-            fmt::format("epoch {}: a leader proposed an invalid block: {}", context_->epoch().value, *objection));
+        objection ? refuse(hash, *objection) : remember(shared);
       });
 }
 

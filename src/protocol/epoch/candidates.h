@@ -6,6 +6,9 @@
 namespace driftway {
 
 // The blocks that may close the open epoch: fetches them, checks them, and holds the valid ones on disk.
+//
+// A proposal is only its leader's word. So none is fetched before there can be a valid one, and no piece before its
+// header is seen to fit the epoch.
 class Candidates {
  public:
   Candidates(std::shared_ptr<const Context> context, Outbox& outbox, Peers& peers, const Pool& pool, Journal& journal,
@@ -28,7 +31,7 @@ class Candidates {
   void on_message(LinkId link, const Message& message);
 
   // From a leader, ahead of the proposal that names the block.
-  void on_pushed(LinkId link, Outline outline);
+  void on_pushed(LinkId link, Seat leader, Outline outline);
 
   std::shared_ptr<const Block> find(const Digest& hash) const;
   std::shared_ptr<const Block> find_to_serve(const Digest& hash) const;  // Also one that is being checked.
@@ -42,6 +45,8 @@ class Candidates {
  private:
   bool is_lacking(const Digest& hash) const { return !held_.contains(hash) && !checking_.contains(hash); }
   void fetch(const Digest& hash, std::optional<LinkId> proposer);
+  bool takes(const Header& header);  // It refuses a proposal whose header cannot be this epoch's.
+  void refuse(const Digest& hash, std::string_view objection);
   void on_fetched(Block block);
   void check(Block block);
   void remember(std::shared_ptr<const Block> block);
@@ -54,8 +59,9 @@ class Candidates {
   const Bitmap& valid_dealings_;
   bool pursuing_final_ = false;
   std::map<Digest, BlockFetch> fetches_;
-  std::map<LinkId, Outline> pushed_;
-  std::pair<Digest, SteadyTime> last_gained_;  // It outlasts its fetch.
+  std::map<Seat, std::pair<LinkId, Outline>> pushed_;  // The last of each leader.
+  std::map<Digest, Seat> proposers_;                   // Of the blocks that have been pursued.
+  std::pair<Digest, SteadyTime> last_gained_;          // It outlasts its fetch.
   std::map<Digest, std::shared_ptr<const Block>> checking_;
   std::set<Digest> invalid_;
   std::map<Digest, std::shared_ptr<const Block>> held_;

@@ -141,7 +141,7 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
     lists->block ? candidates_.on_message(link, message) : on_expanded(expander_.on_short_lists(link, *lists));
   } else if (const auto* pushed = std::get_if<ShortOutline>(&message)) {
     const Part* list = pool_.find({Kind::kList}, pushed->leader.value);
-    if (list != nullptr && may_push_blocks(link)) candidates_.on_pushed(link, toggled_by(*list, pushed->outline));
+    if (list != nullptr) on_pushed(link, toggled_by(*list, pushed->outline));
   } else if (const auto* decision = std::get_if<Decision>(&message)) {
     if (finalization_ || decision->header.epoch != context.epoch()) return;
     decision->check(context.network->id, context.keys);
@@ -149,8 +149,7 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
   } else if (const auto* endorsements = std::get_if<Endorsements>(&message)) {
     endorsements_.on_message(link, *endorsements);
   } else {
-    const auto* outline = std::get_if<Outline>(&message);
-    if (outline != nullptr && may_push_blocks(link)) candidates_.on_pushed(link, *outline);
+    if (const auto* outline = std::get_if<Outline>(&message)) on_pushed(link, *outline);
     decision_requests_.on_message(link, message);
     candidates_.on_message(link, message);
     sealer_.on_message(link, message);
@@ -167,9 +166,10 @@ void OpenEpoch::on_directory_changed() {
   gossip_.ask_again({Kind::kChange});
 }
 
-bool OpenEpoch::may_push_blocks(LinkId link) const {
-  const auto leads = [&](View view) { return peers_.all().at(link).seats.has(context_->leader(view).value); };
-  return leads(voter_.view()) || leads(voter_.view() + 1);
+void OpenEpoch::on_pushed(LinkId link, const Outline& outline) {
+  for (const Seat leader : {context_->leader(voter_.view()), context_->leader(voter_.view() + 1)}) {
+    if (peers_.all().at(link).seats.has(leader.value)) return candidates_.on_pushed(link, leader, outline);
+  }
 }
 
 // A list's signer claims to hold what it names, so no announcement is waited for, or made to it. A peer that only

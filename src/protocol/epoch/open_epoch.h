@@ -50,7 +50,7 @@ class OpenEpoch {
   void on_expanded(const std::vector<Part>& lists);
   void offer_listed_reports(LinkId link, const Part& list);
   void keep_early_pledges();
-  bool may_push_blocks(LinkId link) const;
+  void on_pushed(LinkId link, const Outline& outline);
   void dispatch_arrivals();
   std::vector<LinkId> sources_of_the_decision();
   void advance_until_decided();

@@ -7,7 +7,9 @@ namespace {
 
 constexpr Key kStoredFile{Table::kTable};
 constexpr std::size_t kPushedAtOnce = 4;
-constexpr int kLineShare = 2;  // The others may still need the block.
+constexpr std::size_t kMostUncheckedBytes = 8 * kPageBytes;
+constexpr std::size_t kBytesAroundAnUpdate = 80'000;  // Its seal, as large as a liar can make it.
+constexpr int kLineShare = 2;                         // The others may still need the block.
 constexpr int kLineShareWhileProbing = 32;
 
 bool is_neighbour(const Peer& peer) { return peer.progress && (peer.overlay || peer.progress->overlay); }
@@ -60,11 +62,16 @@ void TableFlood::on_message(LinkId link, const Message& message) {
   const auto* file = std::get_if<client::RefreshFile>(&message);
   if (file == nullptr) return;
   const Statement& statement = file->seal.statement;
-  require(statement.complete && file->handovers.empty() && file->packed.size() <= kPageBytes,
+  require(statement.complete && file->handovers.empty() && file->packed.size() <= kPageBytes &&
+              file->seal.signatures.commitments.size() <= kMostSeats,
           "the pushed file is not a table's update");
   holders_[link] = statement.epoch;
   if (!is_wanted(statement.epoch) || peers_.all().at(link).is_guest()) return;
-  if (std::ranges::count(pushed_, link, &Pushed::link) == 0) pushed_.push_back({link, *file});
+  std::size_t bytes = 0;
+  for (const Pushed& each : pushed_) bytes += kBytesAroundAnUpdate + each.file.packed.size();
+  if (bytes < kMostUncheckedBytes && std::ranges::count(pushed_, link, &Pushed::link) == 0) {
+    pushed_.push_back({link, *file});
+  }
 }
 
 void TableFlood::advance(const Sealer& sealer) {

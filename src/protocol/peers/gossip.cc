@@ -69,9 +69,8 @@ void Gossip::on_new_item(LinkId link, const Part& item) {
 
 Gossip::Exchange& Gossip::exchange_with(LinkId link, Topic topic) {
   if (!links_.contains(link)) {
-    const auto has_closed = [this](const auto& other) { return !peers_.all().contains(other.first); };
-    std::erase_if(links_, has_closed);
-    std::erase_if(gained_by_, has_closed);
+    peers_.forget_closed(links_);
+    peers_.forget_closed(gained_by_);
   }
   return links_[link][topic];
 }
@@ -221,14 +220,13 @@ void Gossip::announce(const Progress& own) {
   if (order.size() > kOthersToldAtOnce) outbox_.random.shuffle(order);
   for (std::size_t others = 0; const LinkId link : order) {
     const Peer& peer = peers_.all().at(link);
-    if (peer.overlay || peer.progress->overlay) {
-      announce_to(link, peer);
-    } else if (others == kOthersToldAtOnce) {
+    const bool is_neighbour = peer.overlay || peer.progress->overlay;
+    if (!is_neighbour && others == kOthersToldAtOnce) {
       announced_ = 0;
       outbox_.due(announce_at_);
-    } else if (announce_to(link, peer)) {
-      ++others;
+      continue;
     }
+    peers_.on_behalf_of(link, [&] { others += announce_to(link, peer) && !is_neighbour ? 1 : 0; });
   }
 }
 
@@ -314,10 +312,12 @@ void Gossip::go_round(const Progress& own) {
     std::erase_if(topics, [&](const auto& entry) {
       return entry.first.holds_votes() && entry.first.view < oldest_view_kept(own.view);
     });
-    for (auto& [topic, exchange] : topics) {
-      serve(link, topic, exchange);
-      if (takes_topic(own, topic)) ask(link, topic, exchange, own);
-    }
+    peers_.on_behalf_of(link, [&] {
+      for (auto& [topic, exchange] : topics) {
+        serve(link, topic, exchange);
+        if (takes_topic(own, topic)) ask(link, topic, exchange, own);
+      }
+    });
   }
   if (!requests_.empty()) outbox_.due(requests_.front().expires);
   if (round_is_needed_) outbox_.due(round_at_);

@@ -94,7 +94,8 @@ std::vector<LinkId> Handshake::on_identify(Peer& peer, const Identify& identify)
 }
 
 void Handshake::on_keys(LinkId link, Peer& peer, const ProveKeys& message) {
-  require(message.proofs.size() <= kMostSeats && peer.via.value_or(message.dialled) == message.dialled,
+  const std::size_t most_seats = std::max(overlay_.context().genesis().seats, kRestartSeats);
+  require(message.proofs.size() <= most_seats && peer.via.value_or(message.dialled) == message.dialled,
           "the proof of keys is not for this link");
   if (!peer.via && !overlay_.known_at().contains(message.dialled)) return;
   peer.via = message.dialled;

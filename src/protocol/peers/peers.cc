@@ -31,6 +31,7 @@ void Peers::enter(std::shared_ptr<const Context> context) {
   link_plan_.enter();
   dialler_.forget_refusals();
   let_us_down_.clear();
+  seats_named_ = {};
   roll_call_.forget();
   handshake_.enter();
   go_betweens_.enter();
@@ -90,15 +91,38 @@ PeerTable::node_type Peers::forget(LinkId link) {
 }
 
 void Peers::on_behalf_of(LinkId link, const std::function<void()>& work) {
+  if (const std::optional<std::string> objection = objection_to(std::cref(work))) drop(link, *objection);
+}
+
+bool Peers::on_behalf_of(const std::set<LinkId>& links, const std::function<void()>& work) {
   const std::optional<std::string> objection = objection_to(std::cref(work));
-  if (!objection) return;
+  if (!objection) return true;
+  if (links.empty()) throw std::logic_error(*objection);
+  for (const LinkId link : links) drop(link, *objection);
+  return false;
+}
+
+// It warns ever more rarely, so that a flood cannot fill the log. But no flood hides a defect, or a faulty seat.
+void Peers::drop(LinkId link, const std::string& objection) {
   outbox_.count("invalid_messages");
-  close(link);
-  // Ever more rarely, so that a flood cannot fill the log, or hide a defect.
   const std::uint64_t seen = outbox_.counters.at("invalid_messages");
-  if (std::has_single_bit(objection->starts_with(kMetADefect) ? ++defects_met_ : seen)) {
-    outbox_.warn(fmt::format("dropped a peer for an invalid message ({} so far): {}", seen, *objection));
+  const auto found = peers_.find(link);
+  const Bitmap seats = found == peers_.end() ? Bitmap{} : found->second.seats - seats_named_;
+  if (std::has_single_bit(objection.starts_with(kMetADefect) ? ++defects_met_ : seen) || !seats.empty()) {
+    outbox_.warn(fmt::format("dropped a peer for an invalid message ({} so far): {}{}", seen, objection,
+                             found == peers_.end() ? "" : describe(found->second)));
   }
+  seats_named_ |= seats;
+  close(link);
+}
+
+std::string Peers::describe(const Peer& peer) const {
+  std::string text = fmt::format(". It is at {}", to_string(peer.dialled ? peer.via->ip : peer.from));
+  const Context& context = overlay_.context();
+  const auto known = std::ranges::find_if(peer.keys, [this](const PublicKey& key) { return overlay_.knows(key); });
+  const std::optional<RelayIndex> relay = known == peer.keys.end() ? std::nullopt : context.relay_with(*known);
+  if (relay) text += fmt::format(", with the key of {:?}", context.state.roster[relay->value].id());
+  return text;
 }
 
 void Peers::close(const std::vector<LinkId>& links) {

@@ -28,11 +28,26 @@ class Peers {
 
   // All work on what a link sent goes through here, however much later it is done. An objection_to it closes the link.
   void on_behalf_of(LinkId link, const std::function<void()>& work);
+  // Likewise for work on what several have sent. If it returns false, the caller must throw that away.
+  [[nodiscard]] bool on_behalf_of(const std::set<LinkId>& links, const std::function<void()>& work);
+
+  // For a map or set by link, before it grows: links cost nothing, so what is kept for one must end with it.
+  template <typename ByLink>
+  void forget_closed(ByLink& kept) const {
+    std::erase_if(kept, [this](const auto& entry) {
+      if constexpr (requires { entry.first; }) {
+        return !peers_.contains(entry.first);
+      } else {
+        return !peers_.contains(entry);
+      }
+    });
+  }
 
   // It claimed to have something, and did not deliver in time. That sticks to its name for the epoch, so that it
   // cannot shed the mark by reconnecting.
   void on_let_down(const std::optional<PeerName>& by) {
-    if (by) let_us_down_.insert(*by);
+    const auto* key = by ? std::get_if<PublicKey>(&*by) : nullptr;
+    if (by && (key == nullptr || overlay_.knows(*key))) let_us_down_.insert(*by);  // Other keys are free to make.
   }
   bool has_let_us_down(const Peer& peer) const { return peer.name() && let_us_down_.contains(*peer.name()); }
 
@@ -86,6 +101,8 @@ class Peers {
  private:
   void on_progress(LinkId link, Peer& peer, const Progress& progress);
   void close(const std::vector<LinkId>& links);
+  void drop(LinkId link, const std::string& objection);
+  std::string describe(const Peer& peer) const;
   PeerTable::node_type forget(LinkId link);
   void make_room();
   void look_further();
@@ -111,6 +128,7 @@ class Peers {
   SteadyTime entered_at_;
   SteadyTime maintain_at_;
   std::uint64_t defects_met_ = 0;
+  Bitmap seats_named_;  // In this epoch's warnings.
   SteadyTime next_spares_at_;
 };
 

@@ -67,7 +67,7 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final, std:
     pace_.on_silence();
     silent_since_ = outbox_.now.steady;
   }
-  std::erase_if(sources_, [this](const auto& source) { return !peers_.all().contains(source.first); });
+  peers_.forget_closed(sources_);
   note_holders(holders, !is_final && holders.size() * kMembersPerHolder < members(), lacking);
   if (proposer && sources_.contains(*proposer)) ask_proposer(*proposer, lacking);
 
@@ -135,7 +135,8 @@ void PieceFetch::note_holders(const std::vector<LinkId>& holders, bool are_few, 
 void PieceFetch::ask_proposer(LinkId proposer, const Bitmap& lacking) {
   const Source& source = sources_.at(proposer);
   if (!source.is_spared || source.request || std::exchange(has_asked_proposer_, true)) return;
-  if (!source.offered.empty()) return send(proposer, source.offered.lowest(GetPieces::kMostPieces).members(), 0, false);
+  const Bitmap useful = source.offered & lacking;
+  if (!useful.empty()) return send(proposer, useful.lowest(GetPieces::kMostPieces).members(), 0, false);
   if (lacking.count() <= kMostAskedOutOfTurn) send(proposer, lacking.members(), 0, true);
 }
 
@@ -191,6 +192,8 @@ bool PieceFetch::on_message(LinkId link, const Message& message) {
   const auto* offer = std::get_if<HavePieces>(&message);
   const Peer& peer = peers_.all().at(link);
   if (offer != nullptr && offer->block == hash_ && (peer.progress->member || !peer.is_guest())) {
+    require(offer->pieces.empty() || PieceRange::exists(offer->pieces.bound() - 1), "there is no such piece");
+    if (!sources_.contains(link)) peers_.forget_closed(sources_);
     sources_[link].offered |= offer->pieces;
   }
   const auto found = sources_.find(link);

@@ -4,6 +4,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostGuides = 4;
+constexpr std::size_t kFixedBytesOfAPart = 400;
 constexpr std::size_t kMostBytesAroundAPart = 7;  // Its slot and its length.
 constexpr std::size_t kOneDiffersIn = 8;          // Of all the parts that are held.
 
@@ -15,14 +16,20 @@ std::size_t usual_part_bytes(Section section, const Genesis& genesis, std::size_
 
 }  // namespace
 
-std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays) {
-  constexpr std::size_t kFixedBytes = 400;
-  const std::size_t report = kFixedBytes + kMostPartners * sizeof(RoundTrip);
-  const std::size_t dealing = kFixedBytes + genesis.seats * sizeof(Digest);
-  const std::size_t list = kFixedBytes + 3 * relays + 2 * genesis.most_changes * sizeof(Digest);
-  const std::size_t nonce = kFixedBytes;
-  return relays * (report + nonce) + genesis.seats * (dealing + list) +
-         (relays / 2 + 6 * genesis.most_changes) * kFixedBytes;
+std::size_t largest_list_bytes(const Genesis& genesis, std::size_t relays) {
+  return kFixedBytesOfAPart + 3 * relays + 2 * genesis.most_changes * sizeof(Digest);
+}
+
+std::size_t largest_block_bytes(const Genesis& genesis, std::size_t seats, std::size_t relays) {
+  const std::size_t report = kFixedBytesOfAPart + kMostPartners * sizeof(RoundTrip);
+  const std::size_t dealing = kFixedBytesOfAPart + seats * sizeof(Digest);
+  const std::size_t nonce = kFixedBytesOfAPart;
+  return relays * (report + nonce) + seats * (dealing + largest_list_bytes(genesis, relays)) +
+         (relays / 2 + 6 * genesis.most_changes) * kFixedBytesOfAPart;
+}
+
+std::size_t PiecePuzzle::most_bytes() const {
+  return largest_block_bytes(network_->genesis, seats_, header_ ? header_->relays : 0);
 }
 
 bool PiecePuzzle::Guide::take(std::uint32_t number, const std::shared_ptr<const Solved>& piece) {
@@ -30,14 +37,12 @@ bool PiecePuzzle::Guide::take(std::uint32_t number, const std::shared_ptr<const 
   if (tags.empty() ? !piece->is_checked : tags.at(number) != piece_tag(salt, piece->digest)) return false;
   lacking.remove(number);
   fetched[number] = piece;
-  bytes += piece->bytes;
+  if (!piece->is_checked) unchecked_bytes += piece->bytes;
   return true;
 }
 
-void PiecePuzzle::add_parts(PartsBySlot parts) {
-  for (const Section section : kSections) {
-    if (!header_) added_[section].merge(parts[section]);
-  }
+void PiecePuzzle::set_parts(PartsBySlot parts) {
+  if (!header_) added_ = std::move(parts);
 }
 
 const Part* PiecePuzzle::held(Section section, std::uint32_t slot) const {
@@ -102,6 +107,17 @@ void PiecePuzzle::follow(Guide guide) {
   guides_.push_back(std::move(guide));
 }
 
+// True blocks are far under the bound, so the largest is the likeliest to be false.
+void PiecePuzzle::drop_largest_guides() {
+  std::size_t held = 0;
+  for (const Guide& guide : guides_) held += guide.unchecked_bytes;
+  while (held > most_bytes()) {
+    const auto largest = std::ranges::max_element(guides_, {}, &Guide::unchecked_bytes);
+    held -= largest->unchecked_bytes;
+    guides_.erase(largest);
+  }
+}
+
 std::vector<const Part*> PiecePuzzle::parts_of(const Piece& piece) const {
   const PieceRange range = PieceRange::of(piece.number);
   require(piece.as_held.bound() <= range.end - range.first, "a part is not of its piece");
@@ -125,25 +141,24 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   const std::vector<const Part*> parts = parts_of(piece);
   const auto solved = std::make_shared<Solved>(Solved{piece, piece_digest(*header_, number, parts)});
   for (const Part* part : parts) solved->bytes += part->bytes.size();
-  const std::size_t bytes = solved->bytes + parts.size() * kMostBytesAroundAPart;
-  bytes_added_ += bytes;
-  if (bytes > kLargestPieceBytes) return Fit::kWrong;  // It could not be passed on.
+  // It could not be passed on.
+  if (solved->bytes + parts.size() * kMostBytesAroundAPart > kLargestPieceBytes) return Fit::kWrong;
+  solved->bytes += parts.size() * sizeof(Part);
 
   const bool is_whole_tree = PieceRange::of(number).section == Section::kReports && header_->relays <= kReportsInAPiece;
   const bool is_checked = solved->is_checked = has_path(*header_, number) && (!piece.path.empty() || is_whole_tree);
   if (is_checked) {
     // Not always a lie: once in 65,535 times two reports have one tag.
     if (!is_in_block(*header_, number, solved->digest, piece.path)) return Fit::kWrong;
-    checked_[number] = solved;
+    if (checked_.try_emplace(number, solved).second) checked_bytes_ += solved->bytes;
   } else {
-    solved->piece.path.clear();
+    solved->piece.path = std::vector<Digest>();
   }
   bool fits = is_checked;
   for (Guide& guide : guides_) fits |= guide.take(number, solved);
-  std::erase_if(guides_, [&](const Guide& guide) {
-    return (is_checked && guide.lacking.has(number)) ||
-           guide.bytes > largest_block_bytes(network_->genesis, header_->relays);
-  });
+  std::erase_if(guides_,
+                [&](const Guide& guide) { return is_too_large() || (is_checked && guide.lacking.has(number)); });
+  drop_largest_guides();
   if (fits) return Fit::kNew;
   const bool lacks_tags = std::ranges::all_of(guides_, [](const Guide& guide) { return guide.tags.empty(); });
   return has_path(*header_, number) && !lacks_tags ? Fit::kWrong : Fit::kDisputed;

@@ -15,6 +15,9 @@ using PartsBySlot = BySection<std::map<std::uint32_t, Part>>;
 // be false, so a few are followed side by side, and the first that leads to the header's hashes wins. A piece with
 // a path is checked against the header, and stays whatever becomes of the guides. Any other must fit some guide's tag.
 // A node has no path for a piece that its own pool makes, and passes that on without one.
+//
+// It holds at most twice the largest valid block: once in checked pieces, and once in all guides' others. That size
+// follows from the header's count of relays, so the caller must have reason to trust the header.
 class PiecePuzzle {
  public:
   struct Solved {
@@ -25,9 +28,11 @@ class PiecePuzzle {
   };
   enum class Fit : std::uint8_t { kNew, kNotNeeded, kWrong, kDisputed };  // Disputed: it, or every guide, is false.
 
-  PiecePuzzle(const Pool& pool, std::shared_ptr<const Network> network) : pool_(pool), network_(std::move(network)) {}
+  // `seats`: of the committee that decides the block.
+  PiecePuzzle(const Pool& pool, std::shared_ptr<const Network> network, std::size_t seats)
+      : pool_(pool), network_(std::move(network)), seats_(seats) {}
 
-  void add_parts(PartsBySlot parts);                       // Beside the pool's. Only before the first guide.
+  void set_parts(PartsBySlot parts);                       // Beside the pool's. Only before the first guide.
   void add_guide(Outline outline, const PieceTags& tags);  // Throws Invalid. The outline's header is the right one.
   void add_guide(
       Outline outline);         // Without tags. The pool makes all but the reports, and any piece of those may differ.
@@ -35,7 +40,7 @@ class PiecePuzzle {
   std::optional<Block> take_block();  // Drops any guide that turns out to be false.
 
   bool has_guide() const { return !guides_.empty(); }
-  std::size_t bytes_added() const { return bytes_added_; }
+  bool is_too_large() const { return checked_bytes_ > most_bytes(); }  // By its checked pieces, for a valid block.
   Bitmap lacking() const;
   std::size_t guides_that_lack(std::uint32_t number) const;
   Bitmap solved() const;   // By the newest guide, whether fetched or made of the pool's parts.
@@ -53,12 +58,14 @@ class PiecePuzzle {
     std::map<std::uint32_t, std::uint32_t> tags;  // If it has none, it takes only checked pieces.
     Bitmap lacking;
     std::map<std::uint32_t, std::shared_ptr<const Solved>> fetched;
-    std::size_t bytes = 0;
+    std::size_t unchecked_bytes = 0;
 
     bool take(std::uint32_t number, const std::shared_ptr<const Solved>& piece);
   };
 
+  std::size_t most_bytes() const;
   void follow(Guide guide);
+  void drop_largest_guides();
   const Part* held(Section section, std::uint32_t slot) const;
   std::optional<std::vector<const Part*>> held_parts(const Outline& outline, std::uint32_t number) const;
   std::vector<const Part*> parts_of(const Piece& piece) const;  // Throws Invalid.
@@ -67,15 +74,17 @@ class PiecePuzzle {
 
   const Pool& pool_;
   std::shared_ptr<const Network> network_;
+  std::size_t seats_;
   PartsBySlot added_;
   std::optional<Header> header_;
   std::deque<Guide> guides_;
-  std::size_t bytes_added_ = 0;
+  std::size_t checked_bytes_ = 0;
   std::map<std::uint32_t, std::shared_ptr<const Solved>> checked_;
   std::map<std::uint32_t, std::size_t> expected_bytes_;
 };
 
-// An upper bound, with room for each part's fixed fields.
-std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays);
+// Upper bounds, with room for each part's fixed fields.
+std::size_t largest_list_bytes(const Genesis& genesis, std::size_t relays);
+std::size_t largest_block_bytes(const Genesis& genesis, std::size_t seats, std::size_t relays);
 
 }  // namespace driftway

@@ -157,7 +157,7 @@ void RollCall::advance(const Progress& own) {
   if (waiting_.empty() || !outbox_.due(serve_at_)) return;
   serve_at_ = outbox_.now.steady + outbox_.timeouts.request / kCallsServed;
   outbox_.due(serve_at_);
-  std::erase_if(waiting_, [this](const auto& call) { return !peers_.all().contains(call.first); });
+  peers_.forget_closed(waiting_);
   std::vector<LinkId> callers;
   std::ranges::copy(std::views::keys(waiting_), std::back_inserter(callers));
   std::erase_if(callers, [this](LinkId caller) { return must_wait(caller); });
@@ -165,7 +165,7 @@ void RollCall::advance(const Progress& own) {
   outbox_.random.shuffle(callers);
   const LinkId next =
       std::ranges::max(callers, {}, [this](LinkId link) { return peers_.all().at(link).progress->member; });
-  serve(next, std::move(waiting_.extract(next).mapped()), own);
+  peers_.on_behalf_of(next, [&] { serve(next, std::move(waiting_.extract(next).mapped()), own); });
 }
 
 void RollCall::serve(LinkId link, CallSeats call, const Progress& own) {

@@ -17,7 +17,7 @@ class Peers;
 
 class RollCall {
  public:
-  RollCall(Outbox& outbox, const Peers& peers) : outbox_(outbox), peers_(peers) {}
+  RollCall(Outbox& outbox, Peers& peers) : outbox_(outbox), peers_(peers) {}
 
   void forget();  // A new epoch.
 
@@ -59,7 +59,7 @@ class RollCall {
   void on_answer(const SeatAnswer& answer);
 
   Outbox& outbox_;
-  const Peers& peers_;
+  Peers& peers_;
   std::map<LinkId, CallSeats> waiting_;  // The last call over each link.
   std::map<Digest, Route> routes_;       // By nonce.
   std::map<Seat, Word> heard_;

@@ -44,7 +44,7 @@ void Backfill::on_message(LinkId link, const Message& message) {
     decision_ = *decision;
     if (!holder_) holder_ = link;
     state_.expect(decision->header);
-    if (whole_) fetch_.emplace(outbox_, peers_, no_parts_, epoch_, decision->header.hash());
+    if (whole_) fetch_.emplace(outbox_, peers_, no_parts_, epoch_, committee_.size(), decision->header.hash());
     request_.restart();
   } else if (const auto* sealed = std::get_if<Sealed>(&message)) {
     const Statement& statement = sealed->seal.statement;
@@ -93,7 +93,7 @@ bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
   if (sealed_ && must_judge && !whole_) {
     whole_ = true;
     sealed_.reset();
-    fetch_.emplace(outbox_, peers_, no_parts_, epoch_, decision_->header.hash());
+    fetch_.emplace(outbox_, peers_, no_parts_, epoch_, committee_.size(), decision_->header.hash());
   }
   if (sealed_ && must_judge && !checking_) judge();
   if (sealed_) return !must_judge;

@@ -65,6 +65,7 @@ bool Ration::hold(LinkId link, const Message& request) {
   if (is_turned_away(link)) return false;
   Bytes bytes = encode(request);
   if (bytes.size() > kLargestWaitingBytes) return false;
+  if (!waiting_.contains(link)) peers_.forget_closed(waiting_);
   std::deque<Bytes>& queue = waiting_[link];
   if (queue.size() == kMostWaitingForALink) queue.pop_front();  // Its sender has given up on it by now.
   queue.push_back(std::move(bytes));

@@ -54,6 +54,7 @@ void Restarts::on_message(LinkId link, const Message& message) {
     tell(link);
   } else if (const auto* news = std::get_if<Restarted>(&message)) {
     require(news->names.size() <= Restarted::kMostNames, "too many restarts are named");
+    peers_.forget_closed(offers_);
     offers_[link] = *news;
   } else if (const auto* page = std::get_if<RestartPage>(&message)) {
     on_page(link, *page);

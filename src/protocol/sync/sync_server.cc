@@ -1,5 +1,7 @@
 #include "protocol/sync/sync_server.h"
 
+#include <bit>
+
 #include "files/patch.h"
 #include "log/earlier_logs.h"
 #include "log/replay.h"
@@ -14,6 +16,7 @@ constexpr std::size_t kWorkBytesPerSentByte = 4;
 constexpr std::size_t kPatchIsQuickerBy = 4;  // Than reading a whole state. So is hashing it.
 constexpr std::size_t kWorkBytesOfASpeaker = 1000;
 constexpr std::size_t kMostPiecedBlocks = 3;
+constexpr std::size_t kWorkBytesOfAFailedRead = 4 << 20;  // It may have read a whole block before it knew.
 
 }  // namespace
 
@@ -31,6 +34,27 @@ void SyncServer::advance(const OpenEpoch& open) {
   paged_state_.reset();
 }
 
+// The node's own work may never need what a peer asks for, so damage that is found here is no reason to stop.
+std::size_t SyncServer::send_reply(LinkId link, const auto& request, const OpenEpoch& open) {
+  std::optional<Message> reply;
+  std::size_t bytes = 0;
+  try {
+    if (!is_of_earlier_log(request.epoch)) reply = answer(request, open);
+    if (const auto* outline = reply ? std::get_if<Outline>(&*reply) : nullptr) {
+      bytes = send_lists(link, request.epoch, *outline, open);
+    }
+  } catch (const Invalid&) {
+    throw;
+  } catch (const Error& damage) {
+    work_bytes_ += kWorkBytesOfAFailedRead;
+    if (std::has_single_bit(++failed_reads_)) {
+      outbox_.warn(fmt::format("could not serve epoch {} to a peer ({} such requests so far): {}", request.epoch.value,
+                               failed_reads_, damage.what()));
+    }
+  }
+  return bytes + outbox_.send(std::span(&link, 1), std::move(reply).value_or(Unavailable{request.epoch}));
+}
+
 void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& open, bool has_waited) {
   std::visit(
       [&](const auto& request) {
@@ -45,12 +69,7 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
             return peers_.charge(link, outbox_.send(std::span(&link, 1), Unavailable{request.epoch}));
           }
           work_bytes_ = 0;
-          const Message reply = (is_of_earlier_log(request.epoch) ? std::nullopt : this->answer(request, open))
-                                    .value_or(Unavailable{request.epoch});
-          std::size_t bytes = std::holds_alternative<Outline>(reply)
-                                  ? send_lists(link, request.epoch, std::get<Outline>(reply), open)
-                                  : 0;
-          bytes += outbox_.send(std::span(&link, 1), reply);
+          const std::size_t bytes = this->send_reply(link, request, open);
           peers_.charge(link, bytes + work_bytes_ / kWorkBytesPerSentByte);
           if (is_rationed) ration_.spend(bytes, work_bytes_ / kWorkBytesPerSentByte);
         }

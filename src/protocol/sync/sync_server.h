@@ -18,6 +18,7 @@ class SyncServer {
 
  private:
   void serve(LinkId link, const Message& message, const OpenEpoch& open, bool has_waited);
+  std::size_t send_reply(LinkId link, const auto& request, const OpenEpoch& open);  // Returns the bytes sent.
   std::size_t send_lists(LinkId link, Epoch epoch, const Outline& outline,
                          const OpenEpoch& open);  // Returns their size.
   std::optional<Message> answer(const GetDecision& request, const OpenEpoch& open);
@@ -39,6 +40,7 @@ class SyncServer {
   const Holdings& holdings_;
   Ration ration_{outbox_, peers_};
   std::size_t work_bytes_ = 0;  // Read or hashed for the present request, beyond its reply.
+  std::uint64_t failed_reads_ = 0;
   std::shared_ptr<const Block> last_read_;
   Epoch last_read_from_;
   // The one used last is first. A download takes many requests, and a few go on at once.

@@ -10,6 +10,8 @@ namespace driftway::testing {
 namespace block_fetch_test {
 namespace {
 
+constexpr std::uint32_t kSeats = 4;
+
 Part filled_part(std::uint32_t slot, std::uint8_t version) { return {slot, encode(slot, Bytes(200, version))}; }
 
 // Only the hashes matter here, so nothing is signed. One relay in 31 has no report.
@@ -115,7 +117,7 @@ class BlockFetchTest : public ::testing::Test {
   }
 
   Milliseconds fetch_block(bool is_pushed = false) {
-    BlockFetch fetch(outbox, peers, pool, {}, block.header.hash());
+    BlockFetch fetch(outbox, peers, pool, {}, kSeats, block.header.hash());
     std::optional<Block> fetched = is_pushed ? fetch.begin_with({1}, Outline::of(block)) : std::nullopt;
     const Milliseconds took = run(
         [&](LinkId link, const Message& message) {
@@ -155,7 +157,7 @@ class BlockFetchTest : public ::testing::Test {
                });
   }
 
-  Chain chain{small_genesis(10, 4)};
+  Chain chain{small_genesis(10, kSeats)};
   Block block = block_of(3000);
   NodeSettings settings;
   Outbox outbox{Timeouts(Seconds{3600}), {}};
@@ -301,19 +303,36 @@ TEST_F(BlockFetchTest, TakesNoPieceThatIsLargerThanAMessage) {
   Block forged = block;
   forged.body[Section::kNonces][0].bytes.resize(kLargestMessageBytes - 300);
   const PiecedBlock pieced(std::make_shared<const Block>(forged));
-  PiecePuzzle puzzle(pool, chain.network);
+  PiecePuzzle puzzle(pool, chain.network, kSeats);
   puzzle.add_guide(Outline::of(forged), {.tags = pieced.tags(0)});
   const Piece piece = pieced.piece(puzzle.request(puzzle.lacking().members().front(), 0), 0);
   ASSERT_LE(encode(Message(Pieces{{}, {piece}})).size(), kLargestMessageBytes);
   EXPECT_EQ(puzzle.add(piece), PiecePuzzle::Fit::kWrong);
 }
 
+// Pieces without paths, each of which fits the tags of one guide.
+TEST_F(BlockFetchTest, AllGuidesTogetherHoldNoMoreThanTheLargestBlock) {
+  const std::size_t most_bytes = largest_block_bytes(chain.network->genesis, kSeats, block.header.relays);
+  PiecePuzzle puzzle(pool, chain.network, kSeats);
+  const std::uint32_t number = PieceRange::number_of(Section::kLists, 5).value();
+  std::size_t guides = 0;
+  for (std::uint8_t version = 0; version < 4; ++version) {
+    Block forged = block;
+    for (Part& part : forged.body[Section::kLists]) part.bytes.assign(most_bytes / 10, version);
+    const PiecedBlock pieced(std::make_shared<const Block>(forged));
+    puzzle.add_guide(Outline::of(forged), {.tags = pieced.tags(0)});
+    for (const std::uint32_t each : {number - 2, number}) puzzle.add(pieced.piece(puzzle.request(each, 0), 0));
+    guides = puzzle.guides_that_lack(puzzle.lacking().bound() - 1);
+  }
+  EXPECT_EQ(guides, 3);
+}
+
 TEST_F(BlockFetchTest, PassesOnAPieceThatItsOwnPoolMakes) {
   hold_block(3000);
   const PiecedBlock pieced(std::make_shared<const Block>(block));
   const Pool empty;
-  PiecePuzzle giver(pool, chain.network);
-  PiecePuzzle taker(empty, chain.network);
+  PiecePuzzle giver(pool, chain.network, kSeats);
+  PiecePuzzle taker(empty, chain.network, kSeats);
   giver.add_guide(Outline::of(block), {.salt = 1, .tags = pieced.tags(1)});
   taker.add_guide(Outline::of(block), {.salt = 2, .tags = pieced.tags(2)});
   for (const std::uint32_t number : giver.solved().members()) {

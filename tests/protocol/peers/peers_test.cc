@@ -100,6 +100,22 @@ TEST_F(PeersTest, ACrowdOfGuestsIsServedNoMoreThanTwoLinksWouldBe) {
   EXPECT_LT(bytes_served_a_second(), 9'000'000);
 }
 
+TEST_F(PeersTest, OnlyAKnownKeyIsRememberedToHaveLetTheNodeDown) {
+  for (const std::uint32_t relay : {kRelays - 1, kRelays}) {
+    dial_in({relay}, key_of(relay));
+    peers.on_let_down(peers.all().at({relay}).name());
+    EXPECT_EQ(peers.has_let_us_down(peers.all().at({relay})), relay < kRelays);
+  }
+}
+
+TEST_F(PeersTest, ALaterFailureOverWhatSomePeersSentDropsThoseAlone) {
+  for (std::uint64_t guest = 0; guest < 3; ++guest) dial_in({guest}, {});
+  const std::set<LinkId> informants{{0}, {2}};
+  EXPECT_TRUE(peers.on_behalf_of(informants, [] {}));
+  EXPECT_FALSE(peers.on_behalf_of(informants, [] { throw std::out_of_range("map::at"); }));
+  EXPECT_EQ(outbox.end().closes, (std::vector<LinkId>{{0}, {2}}));
+}
+
 TEST_F(PeersTest, ShortRepliesAreChargedToo) {
   dial_in({0}, {});
   std::size_t served = 0;

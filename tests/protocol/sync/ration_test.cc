@@ -89,7 +89,8 @@ TEST(Ration, AHeldRequestThatThrowsClosesItsLinkAndOnlyTheMachinesOwnFaultStopsT
   EXPECT_EQ(links_closed_when_held_requests_throw(nullptr), 0U);
   EXPECT_GT(links_closed_when_held_requests_throw(std::make_exception_ptr(Invalid("it is wrong"))), 0U);
   EXPECT_GT(links_closed_when_held_requests_throw(std::make_exception_ptr(std::out_of_range("map::at"))), 0U);
-  EXPECT_THROW(links_closed_when_held_requests_throw(std::make_exception_ptr(Error("the disk has failed"))), Error);
+  EXPECT_EQ(links_closed_when_held_requests_throw(std::make_exception_ptr(Error("an old block is damaged"))), 0U);
+  EXPECT_THROW(links_closed_when_held_requests_throw(std::make_exception_ptr(std::bad_alloc())), std::bad_alloc);
 }
 
 constexpr std::size_t kSeconds = 20;
