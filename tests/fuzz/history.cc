@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/common/outbox.h"
+#include "protocol/revival.h"
 #include "tests/fuzz/target.h"
 
 namespace driftway::fuzz {
@@ -217,17 +218,20 @@ Host::Host(const History& history, const Life& life)
       protocol_(make_protocol(
           history.network,
           {.relays = {{testing::key_of(life.relay), testing::description_of(life.relay)}}, .recent_epochs = 2},
-          history.directory, store_, life.entropy)) {}
+          history.directory, store_, life.entropy,
+          [random = Random(life.entropy, "fresh")]() mutable { return random.digest(); })) {}
 
-std::vector<Effects> Host::step(const TimedEvent& event) {
+std::vector<Effects> Host::step(const TimedEvent& event, std::vector<Job>* held) {
   std::vector<Effects> all;
   for (std::deque<Event> due{event.event}; !due.empty(); due.pop_front()) {
     const Effects& effects = all.emplace_back(protocol_->step(event.now, std::move(due.front())));
     store_.commit(effects.writes);
     for (const Send& send : effects.sends)
       expect(send.message->size() <= kLargestMessageBytes, "a message is too long");
-    for (const std::string& warning : effects.warnings) expect(!warning.contains(kMetADefect), warning.c_str());
-    for (const Job& job : effects.jobs) due.emplace_back(job());
+    for (const std::string& warning : effects.warnings) {
+      expect(!warning.contains(kMetADefect) && !warning.contains(kStartedAfresh), warning.c_str());
+    }
+    for (const Job& job : effects.jobs) held != nullptr ? held->push_back(job) : void(due.emplace_back(job()));
     if (effects.probe_plan) due.emplace_back(results_of(*effects.probe_plan));
   }
   return all;

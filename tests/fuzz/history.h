@@ -42,7 +42,7 @@ class Host {
  public:
   Host(const History& history, const Life& life);
 
-  std::vector<Effects> step(const TimedEvent& event);
+  std::vector<Effects> step(const TimedEvent& event, std::vector<Job>* held = nullptr);  // Jobs go there, if given.
   NodeView view() const { return protocol_->view(); }
   const MemoryArchive& store() const { return store_; }
 

@@ -9,7 +9,10 @@ namespace driftway::fuzz {
 
 class Mutator {
  public:
-  explicit Mutator(Random& random) : random_(random) {}
+  // With `inflates`, a list or set mostly becomes about as large as a message can hold.
+  explicit Mutator(Random& random, bool inflates = false) : random_(random), inflates_(inflates) {}
+
+  bool one_in(std::uint64_t times) { return random_.below(times) == 0; }
 
   template <typename T>
   void change(T& value) {
@@ -43,6 +46,7 @@ class Mutator {
   }
 
   void change(Bitmap& set) {
+    if (inflates_) return set.add(Bitmap::kCapacity - 1);
     const auto member = static_cast<std::uint32_t>(random_.below(one_in(4) ? Bitmap::kCapacity : 8));
     one_in(8) ? void(set = {}) : set.has(member) ? set.remove(member) : set.add(member);
   }
@@ -62,11 +66,15 @@ class Mutator {
   }
 
  private:
-  bool one_in(std::uint64_t times) { return random_.below(times) == 0; }
+  static constexpr std::size_t kInflatedBytes = 900'000;
 
   template <typename Sequence>
   void change_sequence(Sequence& sequence) {
     if constexpr (!codec::kIsArray<Sequence>) {
+      if (inflates_ && (sequence.empty() || !one_in(3))) {
+        const auto last = sequence.empty() ? typename Sequence::value_type{} : sequence.back();
+        return sequence.resize(kInflatedBytes / std::max(encode(last).size(), sizeof(last)), last);
+      }
       if (sequence.empty() || one_in(8)) return sequence.resize(random_.below(sequence.size() + 2));
       const auto at = sequence.begin() + static_cast<std::ptrdiff_t>(random_.below(sequence.size()));
       if (one_in(8)) return void(sequence.erase(at));
@@ -88,6 +96,7 @@ class Mutator {
   }
 
   Random& random_;
+  bool inflates_;
 };
 
 }  // namespace driftway::fuzz

@@ -21,8 +21,8 @@ struct ScratchFolder {
 const Targets& all_targets() {
   static const Targets targets = [] {
     Targets all;
-    for (const auto add : {add_peer_targets, add_log_targets, add_client_targets, add_wire_targets, add_file_targets,
-                           add_format1_targets, add_rule_target}) {
+    for (const auto add : {add_peer_targets, add_conversation_target, add_log_targets, add_client_targets,
+                           add_wire_targets, add_file_targets, add_format1_targets, add_rule_target}) {
       add(all);
     }
     return all;

@@ -21,6 +21,7 @@ struct Target {
 using Targets = std::vector<Target>;
 
 void add_peer_targets(Targets& targets);
+void add_conversation_target(Targets& targets);
 void add_log_targets(Targets& targets);
 void add_client_targets(Targets& targets);
 void add_wire_targets(Targets& targets);

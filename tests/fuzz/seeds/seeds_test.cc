@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "tests/fuzz/conversation.h"
 #include "tests/fuzz/forger.h"
 #include "tests/fuzz/history.h"
 #include "tests/fuzz/target.h"
@@ -16,6 +17,14 @@ TEST(Fuzz, EveryTargetAcceptsItsSeeds) {
     const std::vector<Bytes> seeds = target.seeds();
     EXPECT_FALSE(seeds.empty());
     for (const Bytes& seed : seeds) EXPECT_NO_THROW(target.run(seed));
+  }
+}
+
+TEST(Fuzz, ANodeOutlivesTheseConversationsWithAFaultyRelay) {
+  Random random({}, "a short run");
+  for (int conversation = 0; conversation < 500; ++conversation) {
+    const Bytes input = random_conversation(random);
+    ASSERT_NO_THROW(run_conversation(input)) << to_hex(input);
   }
 }
 
