@@ -97,7 +97,10 @@ class FaultyPeer : public ::testing::Test {
     const PiecedBlock pieced(std::make_shared<const Block>(block));
     std::size_t bytes = 0;
     for (; rounds > 0; --rounds) {
-      if (take<GetOutline>(link)) say(link, Outline::of(block));
+      if (take<GetOutline>(link)) {
+        ++outlines;
+        say(link, Outline::of(block));
+      }
       if (const auto get = take<GetPieceTags>(link))
         say(link, PieceTags{get->block, get->salt, pieced.tags(get->salt)});
       if (const auto get = take<GetPieces>(link)) {
@@ -128,6 +131,7 @@ class FaultyPeer : public ::testing::Test {
   std::unique_ptr<Protocol> node;
   Now now;
   std::uint64_t links = 0;
+  int outlines = 0;
   std::map<LinkId, std::vector<Message>> heard;
   std::set<LinkId> closed;
   std::vector<std::string> warnings;
@@ -199,7 +203,7 @@ TEST_F(FaultyPeer, AFetchEndsOnceItsPiecesOutweighAnyValidBlock) {
   EXPECT_THAT(warnings, Contains(HasSubstr("larger than any valid one")));
 }
 
-TEST_F(FaultyPeer, TheBlockOfARestartsLargeCommitteeIsFetched) {
+TEST_F(FaultyPeer, TheBlockOfARestartsLargeCommitteeIsFetchedInOneGo) {
   chain = Chain(small_genesis(520, 4));
   chain.close();
   chain.close();
@@ -207,6 +211,9 @@ TEST_F(FaultyPeer, TheBlockOfARestartsLargeCommitteeIsFetched) {
   ASSERT_EQ(context().keys.size(), kRestartSeats);
   start();
   Body body;
+  for (std::uint32_t relay = 0; relay < context().state.roster.size(); ++relay) {
+    body[Section::kReports].push_back({relay, Bytes(kUsualReportBytes)});
+  }
   for (std::uint32_t seat = 0; seat < context().sharing.threshold; ++seat) {
     body[Section::kDealings].push_back({seat, Bytes(kRestartSeats * sizeof(Digest))});
   }
@@ -219,7 +226,8 @@ TEST_F(FaultyPeer, TheBlockOfARestartsLargeCommitteeIsFetched) {
   say(link,
       Decision{block.header, {}, chain.certify(Purpose::kVote, Vote{VoteKind::kFinalize, {}, block.header.hash()})});
   say(link, Progress{context().epoch(), Stage::kDecided});
-  EXPECT_LT(serve(link, block, 100), 11 * encode(body).size() / 10);
+  serve(link, block, 100);
+  EXPECT_EQ(outlines, 1);
   EXPECT_EQ(node->view().stage, Stage::kDecided);
 }
 
