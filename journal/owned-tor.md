@@ -31,7 +31,7 @@ Only the first row's exit was measured, by another model. The rest were reasoned
 | A single run that leaves a process to own Tor | Each run must take Tor over from the last one's process, which is the keeper's guessing again. In a container it would end Tor at once. |
 | The follower attaches every stream, and owns nothing | Tor would survive a kill. But open streams and onion services would go on, and two followers would let each other's streams pass. It is used only behind the follower's own Tor. |
 | The follower starts Tor as its child | It would replace every packaged service, and serve only one hop. |
-| `ExcludeExitNodes` of all other addresses, in place of turning conflux off | About 40,000 patterns for 2,000 relays, which Tor matches one by one. |
+| `ExcludeExitNodes` of all other addresses, in place of turning conflux off | About 40,000 patterns for 2,000 relays, which Tor matches one by one. [A shorter form](tor-exclusions.md) came later. |
 | Also trying Debian's socket by default | The manual's old service would work unchanged, but the program would hunt for a Tor. |
 | An ids file's date as its expiry | A reader that waits for a later date would miss the refusal. |
 

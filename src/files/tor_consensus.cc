@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/loopback.h"
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "files/content.h"
 #include "files/tor_words.h"
@@ -131,6 +132,7 @@ class ConsensusReader {
     router.fingerprint = fingerprint_of(words[2]);
     router.addresses = parse_addresses(words[ip]);
     require(router.addresses.ipv4.has_value(), "the router's address is not IPv4");
+    router.ipv4_port = parse_number<std::uint16_t>(words[ip + 1]).value_or(0);
   }
 
   void take_detail(const TorWords& words, TorRouter& router) {
@@ -139,8 +141,10 @@ class ConsensusReader {
       router.flags = flags_in(words);
     }
     if (words[0] == "a" && words.size() > 1 && !router.addresses.ipv6) {
-      if (const IpAddress ip = parse_endpoint(words[1]).ip; family_of(ip) == kIpv6)
+      if (const auto [ip, port] = parse_endpoint(words[1]); family_of(ip) == kIpv6) {
         router.addresses.ipv6 = std::get<Ipv6>(ip);
+        router.ipv6_port = port;
+      }
     }
     if (words[0] != "w") return;
     constexpr std::string_view kBandwidth = "Bandwidth=";

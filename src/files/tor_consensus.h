@@ -19,6 +19,8 @@ struct TorRouter {
   Addresses addresses;      // Always IPv4, and the first IPv6 address if it has any.
   std::vector<std::string> flags;
   std::uint32_t bandwidth = 0;  // Its weight, which is about kilobytes a second. 0 if none is given.
+  std::uint16_t ipv4_port = 0;  // On which Tor dials it, as is the next.
+  std::uint16_t ipv6_port = 0;
 };
 
 struct TorConsensus {

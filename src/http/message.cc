@@ -53,7 +53,7 @@ HttpResponse response_of(const HttpError& error) {
 HttpResponse preflight_response() {
   HttpResponse response = response_of("text/plain", "");
   response.headers.set("Access-Control-Allow-Methods", "GET, HEAD");
-  response.headers.set("Access-Control-Allow-Headers", "*");
+  response.headers.set("Access-Control-Allow-Headers", "*, Authorization");  // The star never covers that one.
   response.headers.set("Access-Control-Max-Age", "86400");
   return response;
 }

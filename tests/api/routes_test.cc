@@ -302,7 +302,8 @@ TEST_F(RoutesTest, OtherOriginsMayReadThePublicRoutesAndTheirErrors) {
       for (const char* method : {"GET", "POST", "OPTIONS"}) {
         EXPECT_EQ(api->answer({method, route.path}).allows_other_origins, is_public) << method << " " << route.path;
       }
-      EXPECT_EQ(api->answer({"OPTIONS", route.path}).headers.get("Access-Control-Allow-Headers"), is_public ? "*" : "");
+      EXPECT_EQ(api->answer({"OPTIONS", route.path}).headers.get("Access-Control-Allow-Headers"),
+                is_public ? "*, Authorization" : "");
     }
     EXPECT_EQ(api->answer({.target = "/v2/unknown"}).allows_other_origins, api != &local);
   }
@@ -351,6 +352,18 @@ TEST_F(RoutesTest, AQueryNarrowsTheVerdictsText) {
   for (const std::string query : {"country=", "country=UK", "country=IS,", "status", "status=good", "basis=none"}) {
     EXPECT_EQ(error_of(get("/v1/epochs/0/verdict.csv?" + query)), is(kBadRequest, query.substr(0, query.find('='))));
   }
+}
+
+TEST_F(RoutesTest, AListOfCountriesMeansWhatItDoesToAClient) {
+  log.table.relays[1].claim = {{{'G', 'L'}}, {642, -517}};
+  log.table.relays[2].claim = {{{'R', 'E'}}, {-209, 555}};
+  log.seal();
+  const Json all = json("/v1/epochs/latest/verdict.json")["relays"];
+  const auto rows = [&](const std::string& list) {
+    return json("/v1/epochs/0/verdict.json?country=" + list)["relays"];
+  };
+  EXPECT_EQ(rows("DK,FR"), Json::array({all[1], all[2]}));
+  EXPECT_EQ(rows("@eu"), Json::array({all[0], all[2]}));
 }
 
 TEST_F(RoutesTest, FiltersAreRationedAndSharedHoweverTheyAreSpelled) {

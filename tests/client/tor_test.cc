@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/failure.h"
+#include "client/system/tor_exclusions.h"
 
 namespace driftway::client {
 namespace tor_test {
@@ -92,6 +93,63 @@ TEST_F(TorChoice, PutsNoTextOfARelaysIntoATorrcAndNeverAnEmptyList) {
   add_router('B', "192.0.2.3 2001:db8::3");
   EXPECT_EQ(torrc_of(settings_for(Hop::kExit)),
             fmt::format("/ExitNodes\nExitNodes ${},${}\n", fingerprint('A'), fingerprint('C')));
+}
+
+TEST_F(TorChoice, KeepsOnlyTheFastestOfAListThatIsTooLongForTor) {
+  for (const auto& [digit, bandwidth] : {std::pair('A', 5), {'B', 1}, {'C', 9}, {'D', 7}}) {
+    add_relay(fingerprint(digit), "192.0.2.1");
+    add_router(digit, "192.0.2.1", {}, bandwidth);
+  }
+  EXPECT_EQ(nicknames({.unused = {{"ExcludeNodes", {fingerprint('D')}}}, .most_routers = 2}), "AC");
+  EXPECT_EQ(account,
+            "removed 1 by hop as Tor's ExcludeNodes leaves them out, 1 by hop as Tor takes only the fastest 2");
+}
+
+TEST_F(TorChoice, ReadsExclusionsAsTorDoes) {
+  add_router('A', "192.0.2.1 2001:db8::1");
+  add_router('B', "192.0.2.129");
+  add_router('C', "198.51.100.1");
+  for (TorRouter& router : consensus.routers) router.ipv4_port = router.nickname == "B" ? 443 : 9001;
+  consensus.routers[0].ipv6_port = 443;
+  const auto digits = [](const std::set<std::string>& routers) {
+    std::string firsts;
+    for (const std::string& router : routers) firsts += router[0];
+    return firsts;
+  };
+  const auto named = [&](const std::string& value) {
+    return digits(routers_named_in(value, consensus, [] { return std::vector<std::string>{"de", "??", "is"}; }));
+  };
+  for (const auto& [value, expected] : std::map<std::string, std::string>{
+           {"", ""},
+           {"b, " + fingerprint('c'), "BC"},
+           {"$" + fingerprint('A') + "~other", "A"},
+           {"{IS},{??}", "BC"},
+           {"192.0.2.0/25", "A"},
+           {"192.0.2.0/255.255.255.0:1-1024", "B"},
+           {"*:9001", "AC"},
+           {"*6,[2001:db8::]/32", ""},
+           {"accept 192.0.2.1:*,*4", "BC"},
+       }) {
+    EXPECT_EQ(named(value), expected) << value;
+  }
+  EXPECT_THROW(named("192.0.2.0/33"), Invalid);
+  EXPECT_EQ(digits(routers_out_of_reach("", consensus, false)), "");
+  EXPECT_EQ(digits(routers_out_of_reach("*:80,*:443", consensus, false)), "AC");
+  EXPECT_EQ(digits(routers_out_of_reach("*:80,*:443", consensus, true)), "C");
+  EXPECT_EQ(digits(routers_out_of_reach("reject 192.0.2.0/24:*,accept *:*", consensus, false)), "AB");
+}
+
+TEST_F(TorChoice, ExcludesEveryOtherExitWithinItsRoomAndBesideTheUsersOwn) {
+  for (const char digit : {'A', 'B', 'C'}) add_router(digit, "192.0.2.1");
+  consensus.routers[0].ipv4_port = 443;
+  const std::vector<const TorRouter*> listed{consensus.routers.data()};
+  const std::string part = excluding_all_exits_but(listed, consensus, 170);
+  EXPECT_EQ(part, fmt::format("${},accept 192.0.2.1:443,0.0.0.0/0,${},${}", fingerprint('0'), fingerprint('B'),
+                              fingerprint('F')));
+  EXPECT_TRUE(let_same_exits_pass(part, excluding_all_exits_but(listed, consensus, SIZE_MAX)));
+  EXPECT_FALSE(let_same_exits_pass(part, excluding_every_exit()));
+  EXPECT_EQ(users_exit_exclusions(fmt::format("{{ru}},{},nick,{},{{??}}", part, excluding_every_exit())),
+            "{ru},nick,{??}");
 }
 
 TEST_F(TorChoice, TakesARouterThatIsDialledOverIpv6OnlyIfThatAddressWasTimed) {

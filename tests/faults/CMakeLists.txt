@@ -20,6 +20,10 @@ set_tests_properties(faults.fleet.one_message_names_a_dead_machines_relays_and_o
 set_tests_properties(faults.tor.each_hop_keeps_to_its_list_and_a_refusal_carries_nothing
                      faults.tor.a_follower_behind_the_tor_that_it_restricts_recovers_and_lets_nobody_else_out
                      faults.tor.no_list_outlives_its_verdict_whatever_befalls_its_follower_or_its_file
+                     faults.tor.no_stream_and_no_controller_takes_tor_to_an_unlisted_exit
+                     faults.tor.a_closed_exit_hop_leaves_onion_services_and_the_users_exclusions_alone
+                     faults.tor.a_follower_counts_and_draws_only_what_its_tor_would_use
+                     faults.tor.a_follower_gets_through_its_tor_whatever_the_socks_port_demands
                      faults.tor.a_circuit_ends_when_its_third_hop_of_four_leaves_the_middle_list
                      faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list PROPERTIES PROCESSORS 3 COST 100)
 # Its three nodes sign and deal for 72 seats.

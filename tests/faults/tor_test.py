@@ -127,7 +127,8 @@ class TorTest(MirrorsTest):
 
         def check_closed(pair):
             (name, hop, tor, _), stream = pair
-            need(lambda: CLOSED in tor.option(f"{hop.title()}Nodes"), f"{name} to close")
+            # An open list of one entry has both of these too, with that entry between them.
+            need(lambda: f"{'0' * 40},${CLOSED}" in tor.option(f"{hop.title()}Nodes"), f"{name} to close")
             self.assertEqual(stream.recv(1), b"", name)
             hosts = ["127.0.0.1"] if hop == "exit" else ["127.0.0.1", self.onion_of(name)]
             self.assertFalse(any(tor.reaches(host, self.port, str(user), 3) for user, host in enumerate(hosts)), name)
@@ -174,6 +175,92 @@ class TorTest(MirrorsTest):
         for name, (tor, _) in tors.items():
             need(lambda tor=tor: CLOSED in tor.option("ExitNodes"), f"{name} to close")
         self.assertFalse(any(side_by_side(lambda name: tors[name][0].reaches("127.0.0.1", self.port, "", 5), tors)))
+
+    def exits_of_streams(self, tor):
+        """Of the streams that are open."""
+        used = re.findall(r"\d+ SUCCEEDED (\d+) ", tor.ask("GETINFO stream-status"))
+        built = re.findall(r"(\d+) BUILT \S*\$(\w{40})[^,\s]* (?!\S*ONEHOP)", tor.ask("GETINFO circuit-status"))
+        return {router for circuit, router in built if circuit in used}
+
+    def test_no_stream_and_no_controller_takes_tor_to_an_unlisted_exit(self):
+        self.start_network(3)
+        listed = self.routers_of("--country", LISTED)
+        stranger = min(set(self.network.address_of) - listed)
+        own_address = self.network.address_of[stranger]
+        port = self.enterContext(socket.create_server(("", 0))).getsockname()[1]
+        pinned = f"MapAddress pinned.example 127.0.0.1.{stranger}.exit\n"
+        settings = f"UseMicrodescriptors 0\nVirtualAddrNetworkIPv4 10.192.0.0/10\n{pinned}"  # Its own has the routers.
+        tor, follower = self.followed_tor("exits", "--country", LISTED, settings=settings)
+        tor.reach("127.0.0.1", port, "")
+
+        def try_to_stray(user):
+            self.assertFalse(tor.reaches("pinned.example", port, user))
+            for host in (own_address, "127.0.0.1"):
+                self.enterContext(need(lambda host=host: tor.stream(host, port, user), "a stream"))
+            self.assertTrue(exits := self.exits_of_streams(tor))
+            self.assertLessEqual(exits, listed)
+
+        try_to_stray("first")
+        circuit = re.findall(r"EXTENDED (\d+)", tor.ask(f"EXTENDCIRCUIT 0 {','.join([*sorted(listed)[:2], stranger])}"))
+        self.await_words("exits", f"around the list, over ${stranger}")
+        self.assertNotRegex(tor.ask("GETINFO circuit-status"), rf"\b{circuit[0]} BUILT")
+
+        follower.send_signal(signal.SIGSTOP)  # So Tor stands as if the other routers were new in its consensus.
+        unnamed = re.sub(r"\$\w{40},?", "", tor.option("ExcludeExitNodes"))
+        self.assertIn("250 OK\n250 OK", tor.ask(f'SETCONF ExcludeExitNodes="{unnamed}"'))
+        try_to_stray("second")
+
+    def test_a_closed_exit_hop_leaves_onion_services_and_the_users_exclusions_alone(self):
+        self.start_network(3)
+        barred = min(self.network.address_of)
+        settings = f"{self.service('exits')}ExcludeExitNodes {barred}\nMapAddress pinned.example 127.0.0.1.r1.exit\n"
+        tor, follower = self.followed_tor("exits", settings=settings)
+        self.assertEqual(self.await_list(tor), set(self.network.address_of) - {barred})
+        follower.terminate()
+        follower.wait()
+        self.assertTrue(tor.option("ExcludeExitNodes").startswith(barred))
+        tor.stop()
+        tor.start()  # It now has only the fragment, and counts its paths afresh.
+        tor.reach(self.onion_of("exits"), self.port, "")
+        self.assertFalse(any(tor.reaches(host, self.port, "", 3) for host in ("127.0.0.1", "pinned.example")))
+
+    def test_a_follower_counts_and_draws_only_what_its_tor_would_use(self):
+        self.start_network(3)
+        routers = list(self.network.address_of)
+        at_first = {each for each in routers if self.network.address_of[each] == self.addresses[0]}
+        number = int.from_bytes(socket.inet_aton(self.addresses[0]))
+        (self.folder / "geoip").write_text(f"{number},{number},IS\n0,0,DE\n")
+        countries = f"GeoIPFile {self.folder}/geoip\nGeoIPExcludeUnknown 0\n"
+        cases = (
+            ("exit", f"ExcludeExitNodes R1\nExcludeNodes {self.addresses[0]}/32\n", at_first | {routers[1]}),
+            ("middle", f"{countries}ExcludeNodes {{is}},${routers[2]}~r2\n", at_first | {routers[2]}),
+            (
+                "entry",
+                f"ReachableAddresses *:{OR_PORT}\nReachableAddresses *:{OR_PORT + 1}-{OR_PORT + 2}\n",
+                routers[3:],
+            ),
+        )
+        tors = {hop: self.followed_tor(hop, "--hop", hop, settings=settings)[0] for hop, settings, _ in cases}
+        for hop, _, unused in cases:
+            self.assertEqual(self.await_list(tors[hop], f"{hop.title()}Nodes"), set(routers) - set(unused), hop)
+        drawn = self.await_list(tors["middle"], "HSLayer2Nodes")
+        tors["middle"].ask(f"SETCONF ExcludeNodes={','.join(drawn)}")
+        need(lambda: not self.await_list(tors["middle"], "HSLayer2Nodes") & drawn, "other vanguards")
+
+        few, _ = self.followed_tor("few", "--least-count", "2", settings=f"ExcludeExitNodes {','.join(routers[1:])}\n")
+        self.await_words("few", "by --hop as Tor's ExcludeExitNodes leaves them out")
+        self.assertIn(CLOSED, few.option("ExitNodes"))
+
+    def test_a_follower_gets_through_its_tor_whatever_the_socks_port_demands(self):
+        self.start_network(2)
+        tors = {}
+        for place, flag in enumerate(("NoIsolateSOCKSAuth", "PreferSOCKSNoAuth")):
+            proxy = ["--proxy", f"socks5h://127.0.0.1:{9000 + place}"]
+            tors[flag], _ = self.followed_tor(flag, *proxy, settings=f"SocksPort {9000 + place} {flag}\nSafeSocks 1\n")
+        for tor in tors.values():
+            tor.reach("127.0.0.1", self.port, "")
+        through_tor = ["--proxy", f"socks5h://127.0.0.1:{tor.socks_port}"]
+        need(lambda: self.audit(*self.command("--from", self.honest, *through_tor)).returncode == 0, "a single run")
 
     def test_two_followers_share_a_tor_through_its_reloads(self):
         self.start_network()
@@ -347,13 +434,13 @@ class TorTest(MirrorsTest):
                 stream.sendall(b"\4\1" + struct.pack(">H", site.getsockname()[1]) + b"\x7f\0\0\1\0")
 
         with contextlib.ExitStack() as waiting:
-            listed = self.routers_of("--country", LISTED)
-            tor.ask(f"SETCONF ExcludeExitNodes={','.join(listed)}")  # So that these still wait for a circuit.
+            tor.ask(f"SETCONF MiddleNodes={CLOSED}")  # So that these still wait for a circuit.
             leave_streams_waiting()
             need(lambda: tor.ask("GETINFO stream-status").count(f":{site.getsockname()[1]}") == 3, "them to wait")
             self.set_clock(5.5 * self.epoch_s)  # Only the last verdict is still valid.
             need(lambda: "0.0.0.0/0" in tor.option("ExitNodes"), "Tor's exits to return")
             self.assertNotIn(f":{site.getsockname()[1]}", tor.ask("GETINFO stream-status"))
+            tor.ask("RESETCONF MiddleNodes")
             leave_streams_waiting()
             time.sleep(3)
             tor.ask("SIGNAL RELOAD")

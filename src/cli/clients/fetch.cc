@@ -1,6 +1,4 @@
 // fetch: the client library on the command line.
-#include <boost/algorithm/string/replace.hpp>
-
 #include "cli/clients/commands.h"
 #include "cli/clients/follow.h"
 #include "cli/common/client_options.h"
@@ -111,7 +109,8 @@ std::string name_own_streams(FetchOptions& options) {
   const Egress::Proxy named = Egress({.proxy = proxy}, {}).way_to({}).proxy;
   if (!named.is_socks()) return "";
   const std::string user = to_hex(system_entropy());
-  proxy = boost::replace_first_copy(named.url, "://", fmt::format("://{}:-@", user));
+  // Under SOCKS5 it is Tor that chooses whether a name is sent.
+  proxy = fmt::format("socks4a://{}:-@{}", user, named.url.substr(named.url.find("://") + 3));
   options.list.is_behind_tor = true;
   return user;
 }

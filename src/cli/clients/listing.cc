@@ -5,6 +5,7 @@
 
 #include "api/verdict_text.h"
 #include "cli/clients/commands.h"
+#include "client/system/tor_exclusions.h"
 #include "files/csv_writer.h"
 #include "files/tor_signatures.h"
 #include "files/utc_time.h"
@@ -19,6 +20,11 @@ using Routers = std::vector<const TorRouter*>;
 constexpr std::size_t kMostCountriesTold = 12;
 constexpr std::string_view kTorrcMark = "# Written by driftway-audit fetch.";
 constexpr std::size_t kMarkHashBytes = 16;  // With kMarkStart, as long as a fingerprint.
+
+// A list must fit in one command to Tor. For each circuit, Tor also spends time on each pair of listed exits.
+constexpr std::size_t kMostRoutersForTor = 20'000;
+constexpr std::size_t kMostExitsForTor = 4'000;
+constexpr std::size_t kRoomForOtherSettingsBytes = 10'000;
 
 std::string evidence_text(const client::Assurance& assurance) {
   std::string others = "No other country remains possible";
@@ -41,7 +47,7 @@ std::string evidence_text(const client::Assurance& assurance) {
 void tell_countries(const Verdict& whole, const client::Choice& choice, const Verdict& chosen,
                     const client::Filter& filter) {
   std::vector<std::string_view> unclaimed;
-  for (const Country& country : filter.claimed) {
+  for (const Country& country : filter.claimed.named()) {
     const auto claims = [&](const Audited& relay) { return counts_under(relay.claim.country, country); };
     const auto claiming = std::ranges::count_if(whole.relays, claims);
     if (claiming == 0) {
@@ -170,7 +176,9 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Sele
   if (joined) list.valid_until = std::min(list.valid_until, client::usable_until(*joined));
   if (tor != nullptr) {
     client::TorFilter filter = parsed.tor;
-    filter.is_dialled_over_ipv6 = tor->dials_ipv6 && filter.hop == client::Hop::kEntry;
+    filter.is_dialled_over_ipv6 = tor->limits.dials_ipv6 && filter.hop == client::Hop::kEntry;
+    filter.unused = tor->unused;
+    filter.most_routers = filter.hop == client::Hop::kExit ? kMostExitsForTor : kMostRoutersForTor;
     routers = client::join_consensus(choice, whole, tor->consensus, filter, now);
     list.valid_until = std::min(list.valid_until, client::usable_until(tor->consensus));
   }
@@ -196,6 +204,12 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Sele
   if (tor == nullptr) return list;
   list.settings = client::tor_settings(torrc_hop(), routers, {vanguard_secret, chosen.closed_at});
   for (const TorRouter* router : routers) list.routers.insert(router->fingerprint);
+  if (torrc_hop() == client::Hop::kExit) {
+    const std::size_t taken =
+        list.settings.back().second.size() + tor->limits.excluded_exits.size() + kRoomForOtherSettingsBytes;
+    list.other_exits = client::excluding_all_exits_but(
+        routers, tor->consensus, TorControl::kLongestCommandBytes - std::min(taken, TorControl::kLongestCommandBytes));
+  }
   return list;
 }
 
@@ -212,9 +226,19 @@ RelayList ListOptions::refusal(std::string cause) const {
           .refusal = std::move(cause)};
 }
 
-client::TorSettings ListOptions::closing_settings() const {
+client::TorSettings ListOptions::unmarked_closing_settings() const {
   client::TorSettings settings = client::tor_settings(torrc_hop());
-  if (!out.empty()) settings.back().second += "," + mark();
+  if (torrc_hop() == client::Hop::kExit) {
+    settings.emplace(settings.begin(), client::kExcludedExits, client::excluding_every_exit());
+  }
+  return settings;
+}
+
+// With no real router in ExitNodes, Tor would think its directory too short for any circuit, even to an onion service.
+client::TorSettings ListOptions::closing_settings() const {
+  client::TorSettings settings = unmarked_closing_settings();
+  if (out.empty()) return settings;
+  settings.back().second += (torrc_hop() == client::Hop::kExit ? ",0.0.0.0/0," : ",") + mark();
   return settings;
 }
 

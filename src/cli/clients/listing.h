@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "cli/clients/tor_view.h"
 #include "client/system/selection.h"
 #include "client/system/session.h"
 
@@ -11,19 +12,15 @@ namespace driftway {
 inline constexpr const char* kHoldsStreams = "__LeaveStreamsUnattached";  // Tor's option.
 inline constexpr const char* kMarkStart = "$d81f7aad";  // Of every mark. Real fingerprints are listed in capitals.
 
-struct TorView {  // What a running Tor goes by.
-  TorConsensus consensus;
-  bool dials_ipv6 = false;
-};
-
 struct RelayList {
   std::string text;
   std::size_t relays = 0;
   std::optional<Epoch> epoch;              // Empty for a refusal.
   std::string refusal;                     // Its cause.
   WallTime valid_until = WallTime::max();  // By its verdict and its consensus.
-  std::set<std::string> routers;           // Their fingerprints. This and the next are only for a running Tor.
+  std::set<std::string> routers;           // Their fingerprints. This and the rest are only for a running Tor.
   client::TorSettings settings;
+  std::string other_exits;  // The follower's part of ExcludeExitNodes.
 };
 
 struct ListOptions {
@@ -53,6 +50,7 @@ struct ListOptions {
 
   client::Hop torrc_hop() const { return client::hop_named(hop).value(); }
   client::TorSettings closing_settings() const;
+  client::TorSettings unmarked_closing_settings() const;  // Which no follower opens.
 
   // One more relay that does not exist, by which a follower knows the Tor that reads its file.
   std::string mark() const;

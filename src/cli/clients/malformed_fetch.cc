@@ -36,7 +36,7 @@ void refuse_malformed_fetch(std::span<char* const> words) try {
   const auto values = loose_values(words.subspan(1));
   std::string format;
   std::set<std::string> hops;
-  std::set<std::string> stray_hops{"exit"};  // Without exits Tor builds no circuit at all.
+  std::set<std::string> stray_hops{"exit"};  // With a printed fragment for exits, Tor builds no circuit at all.
   for (const auto& [option, text] : values) {
     if (option == "--format" || (option.empty() && (text == "ids" || text == "torrc"))) format = text;
     if (option == "--hop" && client::hop_named(text)) hops.insert(text);

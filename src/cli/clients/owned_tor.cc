@@ -5,6 +5,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "cli/common/telling.h"
+#include "client/system/tor_exclusions.h"
 
 namespace driftway {
 namespace {
@@ -13,6 +14,8 @@ using client::Hop;
 
 constexpr Seconds kBetweenTriesToConnect{1};
 constexpr Seconds kBetweenFirstCircuits{3};
+constexpr Seconds kBetweenReports{10};
+constexpr std::size_t kLongestUsersExclusionsBytes = 600'000;  // The longest list fits beside them in one command.
 constexpr Seconds kGraceAfterExpiry{5};
 constexpr Seconds kLongestTimer{600};  // It stands still while the machine sleeps, or waking up would kill.
 constexpr Milliseconds kBetweenLooksAtChild{100};
@@ -32,14 +35,18 @@ std::vector<std::string> parts_of(std::string_view text, std::string_view separa
 }
 
 // The routers at the hop, of a line of `circuit-status`: ID STATUS $FINGERPRINT~NICKNAME,... FLAGS
-// A circuit of one hop only fetches Tor's directory, and an internal one has no exit.
-std::vector<std::string> routers_at(Hop hop, const std::string& circuit) {
+// A circuit of one hop only fetches Tor's directory, one for testing only reaches this Tor as a relay, and an internal
+// one has no exit. `grows`: it is about to get another hop.
+std::vector<std::string> routers_at(Hop hop, const std::string& circuit, bool grows = false) {
   const std::vector<std::string> words = parts_of(circuit, " ");
-  if (words.size() < 3 || !words[2].starts_with('$') || circuit.contains("ONEHOP_TUNNEL")) return {};
+  if (words.size() < 3 || !words[2].starts_with('$')) return {};
+  // What follows has a program's SOCKS name, which may be any text.
+  const std::string flags = circuit.substr(0, circuit.find(" SOCKS_"));
+  if (flags.contains("ONEHOP_TUNNEL") || flags.contains("PURPOSE=TESTING")) return {};
   const std::vector<std::string> path = parts_of(words[2], ",");
   if (hop == Hop::kEntry) return {path.front()};
-  if (hop == Hop::kMiddle) return {path.begin() + 1, path.end() - (path.size() > 2 ? 1 : 0)};
-  if (words[1] != "BUILT" || circuit.contains("IS_INTERNAL")) return {};
+  if (hop == Hop::kMiddle) return {path.begin() + 1, path.end() - (path.size() > 2 && !grows ? 1 : 0)};
+  if (words[1] != "BUILT" || flags.contains("IS_INTERNAL")) return {};
   return {path.back()};
 }
 
@@ -83,19 +90,25 @@ void OwnedTor::tend(Milliseconds patience) {
     const std::string event = tor_->next_event(patience).value_or("");
     if (event == "NEWCONSENSUS") look();
     if (event == "CONF_CHANGED") {  // As at a reload, which has closed the hop.
-      if (!view_ || view_->dials_ipv6 != dials_ipv6()) look();
+      if (!view_ || view_->limits != TorLimits(*tor_, hop_)) look();
       enforce();
     }
     if (event.starts_with("NOTICE Renaming old configuration file")) {
       tell("a controller sent SAVECONF. Put the old torrc back, or Tor will refuse to start or reload");
     }
     if (event.starts_with("STREAM ")) on_stream(event);
+    if (event.starts_with("CIRC")) on_circuit(event);
     start_first_circuit();
   });
 }
 
 void OwnedTor::lend(const RelayList& list) {
+  // At each change of its exclusions Tor gives up its circuits, also those on which an onion service waits.
+  const bool keeps_exits =
+      list.routers == list_.routers && client::let_same_exits_pass(list.other_exits, list_.other_exits);
+  std::string other_exits = keeps_exits ? list_.other_exits : list.other_exits;
   list_ = list;
+  list_.other_exits = std::move(other_exits);
   guarded([&] {
     if (tor_) enforce();
   });
@@ -106,18 +119,28 @@ bool OwnedTor::has_list() const { return !list_.routers.empty() && SystemClock()
 void OwnedTor::take_over() {
   tor_.emplace(address_);
   closed_ = options_.closing_settings();
-  const auto [option, nobody] = closed_.back();
+  const auto [option, nobody] = client::tor_settings(hop_).back();
   const std::string present = tor_->option(option);
   if (!present.contains(options_.mark())) {
     throw Error("it has not read {}. End its torrc with that %include, and reload it", options_.out.string());
   }
+  const std::string exclusions = hop_ == Hop::kExit ? tor_->option(client::kExcludedExits) : "";
+  if (client::users_exit_exclusions(exclusions).size() > kLongestUsersExclusionsBytes) {
+    throw Error("its {} has over {} bytes", client::kExcludedExits, kLongestUsersExclusionsBytes);
+  }
   tor_->order("TAKEOWNERSHIP");
   is_owned_ = true;
   if (!present.contains(nobody)) undo_saving();
-  if (present != nobody) {
+  if (hop_ == Hop::kExit && !exclusions.contains(client::excluding_every_exit())) {
+    tell(
+        "Tor lacks the fragment's {}, and may use any exit while no follower runs. Remove that option from Tor's "
+        "command line, or reload Tor",
+        client::kExcludedExits);
+  } else if (hop_ != Hop::kExit && present != closed_.back().second) {
     tell("Tor's torrc has {} after the %include. Remove it, or Tor uses those relays while no follower runs", option);
   }
-  tor_->order(fmt::format("SETEVENTS CONF_CHANGED NEWCONSENSUS NOTICE{}", own_user_.empty() ? "" : " STREAM"));
+  tor_->order(
+      fmt::format("SETEVENTS CIRC CIRC_MINOR CONF_CHANGED NEWCONSENSUS NOTICE{}", own_user_.empty() ? "" : " STREAM"));
   last_failure_.clear();
   tell("the Tor at {} now gets the list, and will exit if this process is killed", address_);
   look();
@@ -127,8 +150,8 @@ void OwnedTor::take_over() {
 // Somebody has taken the spoiler out of a saved torrc, and left the list. The hop is closed without the mark, so that
 // no list follows until the old torrc is back.
 void OwnedTor::undo_saving() {
-  closed_ = client::tor_settings(hop_);
-  set(closed_);
+  closed_ = options_.unmarked_closing_settings();
+  set_hop(closed_);
   tor_->attempt("SAVECONF");
   throw Error("SAVECONF would keep the list for good, so the hop is closed. Put the old torrc back, and reload Tor");
 }
@@ -137,7 +160,7 @@ void OwnedTor::let_go() {
   list_ = {};
   try {
     if (std::exchange(is_owned_, false)) {
-      set(closed_);
+      set_hop(closed_);
       close_unlisted_circuits();
       tor_->order("DROPOWNERSHIP");
     }
@@ -148,17 +171,8 @@ void OwnedTor::let_go() {
   view_.reset();
 }
 
-bool OwnedTor::dials_ipv6() {
-  return tor_->option("ClientUseIPv4") == "0" || tor_->option("ClientPreferIPv6ORPort") == "1" ||
-         tor_->option("ClientPreferIPv6DirPort") == "1";
-}
-
 void OwnedTor::look() {
-  const bool is_full = tor_->option("UseMicrodescriptors") == "0";
-  const auto text = tor_->info(fmt::format("dir/status-vote/current/consensus{}", is_full ? "" : "-microdesc"));
-  view_.reset();
-  if (text)
-    view_.emplace(parse_unchecked_tor_consensus(*text, "Tor's consensus"), dials_ipv6());  // Tor has checked it.
+  view_ = TorView::of(*tor_, hop_);
   ++changes_;
 }
 
@@ -172,12 +186,14 @@ void OwnedTor::enforce() {
   const bool is_open = !list_.routers.empty();
   const bool is_behind = !own_user_.empty();
   client::TorSettings settings = is_open ? list_.settings : closed_;
-  if (is_open || is_behind)
+  if (is_open || is_behind) {
     settings.back().second = (is_open ? settings.back().second : "0.0.0.0/0") + "," + options_.mark();
+    if (hop_ == Hop::kExit) settings = {{client::kExcludedExits, list_.other_exits}, settings.back()};
+  }
   const bool is_new = present != settings.back().second;
   if (is_open || is_behind) settings.push_back(kSpoilerOfSavedFiles);  // It stays, since other followers may need it.
   if (is_behind) settings.emplace_back(kHoldsStreams, "1");
-  if (hop_ == Hop::kEntry && view_ && !view_->dials_ipv6) settings.emplace_back("ClientUseIPv6", "0");
+  if (hop_ == Hop::kEntry && view_ && !view_->limits.dials_ipv6) settings.emplace_back("ClientUseIPv6", "0");
   // A conflux set that is half built when the list changes goes on to its old exit. But a relay needs conflux for
   // others, and only builds sets of its own as spare circuits. A spare's last hop, which may be any router, can also
   // become the third of four.
@@ -187,8 +203,8 @@ void OwnedTor::enforce() {
 
   if (is_open) set_timer();
   if (is_behind && !is_open) order_strangers("CLOSESTREAM {} 1");  // Some have passed, and would now take any exit.
-  set(settings);
-  close_unlisted_circuits();
+  set_hop(settings);
+  if (is_new || !serves_only_follower()) close_unlisted_circuits();
   if (is_new && (is_open || is_behind) && tor_->info("status/enough-dir-info") == "0") make_tor_look_again();
   if (is_behind && is_open) order_strangers("ATTACHSTREAM {} 0");
 }
@@ -209,14 +225,45 @@ void OwnedTor::set(const client::TorSettings& settings) {
   tor_->order(command);
 }
 
-// Tor puts no new stream on them, but those that are open would go on.
+// The user's own exclusions stay, and come first.
+void OwnedTor::set_hop(client::TorSettings settings) {
+  for (auto& [option, value] : settings) {
+    if (option != client::kExcludedExits) continue;
+    const std::string users = client::users_exit_exclusions(tor_->option(option));
+    value = fmt::format("{}{}{}", users, users.empty() || value.empty() ? "" : ",", value);
+  }
+  set(settings);
+}
+
+bool OwnedTor::are_listed(const std::vector<std::string>& routers) const {
+  return std::ranges::all_of(
+      routers, [&](const std::string& name) { return list_.routers.contains(tor_fingerprint(name).value_or("")); });
+}
+
+bool OwnedTor::close_circuit(const std::string& circuit) {
+  return tor_->attempt("CLOSECIRCUIT " + circuit.substr(0, circuit.find(' '))).has_value();
+}
+
+// Tor puts no new stream on them, but those that are open would go on. The follower's own are among them, since a SOCKS
+// port without isolation lets other programs share those.
 void OwnedTor::close_unlisted_circuits() {
-  const auto is_listed = [&](const std::string& name) {
-    return list_.routers.contains(tor_fingerprint(name).value_or(""));
-  };
   for (const std::string& circuit : parts_of(tor_->info("circuit-status").value_or(""), "\n")) {
-    if (is_own(circuit) || std::ranges::all_of(routers_at(hop_, circuit), is_listed)) continue;
-    tor_->attempt("CLOSECIRCUIT " + circuit.substr(0, circuit.find(' ')));
+    if (!are_listed(routers_at(hop_, circuit))) close_circuit(circuit);
+  }
+}
+
+// CIRC or CIRC_MINOR, and then as in `circuit-status`. Tor may add a hop to a circuit that no stream has used, which it
+// calls cannibalizing, and the last hop then becomes a middle. So the first circuit is not left lying about.
+void OwnedTor::on_circuit(const std::string& event) {
+  const std::string circuit = event.substr(event.find(' ') + 1);
+  if (circuit.starts_with(first_circuit_ + " BUILT ")) close_circuit(circuit);
+  const std::string_view head = std::string_view(circuit).substr(0, circuit.find(" SOCKS_"));
+  const bool grows = head.contains(" CANNIBALIZED ") && !head.contains(" PURPOSE=HS_CLIENT_REND");
+  const std::vector<std::string> routers = routers_at(hop_, circuit, grows);
+  if (serves_only_follower() || are_listed(routers) || !close_circuit(circuit)) return;
+  if (const SteadyTime now = SystemClock().now().steady; now >= next_report_) {
+    next_report_ = now + kBetweenReports;
+    tell("closed a circuit that Tor or another controller built around the list, over {}", boost::join(routers, ", "));
   }
 }
 
@@ -235,8 +282,9 @@ void OwnedTor::on_stream(const std::string& event) {
   if (words.size() < 3) return;
   if (words[2] == "CLOSED") own_streams_.erase(words[1]);
   if (words[2] != "CONTROLLER_WAIT") return;
-  if (is_own(event)) own_streams_.insert(words[1]);
-  if (is_own(event) || has_list()) tor_->attempt(fmt::format("ATTACHSTREAM {} 0", words[1]));
+  const bool is_own = event.contains(own_user_);
+  if (is_own) own_streams_.insert(words[1]);
+  if (is_own || has_list()) tor_->attempt(fmt::format("ATTACHSTREAM {} 0", words[1]));
 }
 
 // Without spare circuits Tor builds none by itself, but it ends its start and opens its onion services only after one.
@@ -245,7 +293,8 @@ void OwnedTor::start_first_circuit() {
   if (predicts_circuits_ || !has_list() || now < next_try_) return;
   next_try_ = now + kBetweenFirstCircuits;
   if (tor_->info("status/circuit-established") == "0" && tor_->info("status/enough-dir-info") == "1") {
-    tor_->attempt("EXTENDCIRCUIT 0");
+    const std::string started = tor_->attempt("EXTENDCIRCUIT 0").value_or("");  // EXTENDED ID
+    first_circuit_ = started.substr(started.find(' ') + 1);
   }
 }
 

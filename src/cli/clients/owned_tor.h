@@ -6,6 +6,9 @@
 // - A list gets into Tor's memory only over a connection that owns Tor, and Tor exits as soon as that closes.
 // - While Tor has a list, a timer of the kernel's is set to kill this process, and so close that connection, just after
 //   the expiry. Only a process that still runs can put it off.
+//
+// Tor's options keep each hop that Tor picks to the list. Any circuit that is still built around it, as by another
+// controller, is closed and reported.
 #pragma once
 
 #include <ctime>
@@ -40,18 +43,21 @@ class OwnedTor {
   void take_over();
   [[noreturn]] void undo_saving();
   void let_go();
-  bool dials_ipv6();
   void look();
   void enforce();
   void make_tor_look_again();
   void set(const client::TorSettings& settings);
+  void set_hop(client::TorSettings settings);
+  bool are_listed(const std::vector<std::string>& routers) const;
+  bool close_circuit(const std::string& circuit);
+  void on_circuit(const std::string& event);
   void close_unlisted_circuits();
   void order_strangers(fmt::format_string<const std::string&> command);
   void on_stream(const std::string& event);
   void start_first_circuit();
   void set_timer();
   bool has_list() const;
-  bool is_own(const std::string& line) const { return !own_user_.empty() && line.contains(own_user_); }
+  bool serves_only_follower() const { return !own_user_.empty() && list_.routers.empty(); }
 
   const ListOptions& options_;
   client::Hop hop_;
@@ -69,6 +75,8 @@ class OwnedTor {
   RelayList list_;
   bool predicts_circuits_ = true;
   std::set<std::string> own_streams_;
+  std::string first_circuit_;  // Its id.
+  SteadyTime next_report_;     // Of a circuit that was built around the list.
 };
 
 // The kernel spares the first process of a PID namespace the timer's signal. So there, this returns in a child, to

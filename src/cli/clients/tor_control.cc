@@ -8,6 +8,7 @@
 
 #include <charconv>
 #include <memory>
+#include <ranges>
 
 #include "base/quoted_text.h"
 #include "base/random.h"
@@ -137,7 +138,12 @@ std::optional<std::string> TorControl::info(std::string_view key) {
 
 std::string TorControl::option(std::string_view name) {
   const std::string text = order(fmt::format("GETCONF {}", name));
-  return text.contains('=') ? text.substr(text.find('=') + 1) : "";
+  std::string values;
+  for (const auto part : std::views::split(text, '\n')) {
+    const std::string_view line(part.begin(), part.end());
+    if (line.contains('=')) values.append(values.empty() ? "" : ",").append(line.substr(line.find('=') + 1));
+  }
+  return values;
 }
 
 std::optional<std::string> TorControl::next_event(Milliseconds patience) {
@@ -152,6 +158,7 @@ std::optional<std::string> TorControl::next_event(Milliseconds patience) {
 }
 
 TorControl::Reply TorControl::ask(std::string_view command) {
+  if (command.size() > kLongestCommandBytes) throw Error("its settings are too long for its control port");
   const std::string line = fmt::format("{}\r\n", command);
   for (std::string_view rest = line; !rest.empty();) {
     const ssize_t sent = send(socket_, rest.data(), rest.size(), MSG_NOSIGNAL);

@@ -14,6 +14,8 @@ namespace driftway {
 // Every method throws Error if the connection fails, and from then on.
 class TorControl {
  public:
+  static constexpr std::size_t kLongestCommandBytes = 1'000'000;  // Tor hangs up at 1 MiB. A longer one is not sent.
+
   // `address` is HOST:PORT, or a socket's path. It logs in with TOR_CONTROL_PASSWD if that is set, and otherwise with
   // Tor's cookie, which TOR_CONTROL_COOKIE_AUTH_FILE names if it is not where Tor says.
   explicit TorControl(const std::string& address);
@@ -21,7 +23,7 @@ class TorControl {
   std::string order(std::string_view command);  // Returns the answer's lines. Throws Error if Tor refuses.
   std::optional<std::string> attempt(std::string_view command);  // Likewise, but empty if Tor refuses.
   std::optional<std::string> info(std::string_view key);         // Empty if Tor has none.
-  std::string option(std::string_view name);                     // Its value.
+  std::string option(std::string_view name);                     // Its values, with commas between.
 
   std::optional<std::string> next_event(Milliseconds patience);  // Its first line.
 

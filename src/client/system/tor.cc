@@ -10,6 +10,7 @@
 #include "base/quoted_text.h"
 #include "base/random.h"
 #include "client/failure.h"
+#include "client/system/tor_exclusions.h"
 #include "files/utc_time.h"
 
 namespace driftway::client {
@@ -71,6 +72,16 @@ std::map<std::size_t, std::vector<const TorRouter*>> candidates_of(const Choice&
   return candidates;
 }
 
+void keep_fastest(Choice& choice, std::vector<const TorRouter*>& routers, std::size_t most) {
+  if (routers.size() <= most) return;
+  std::vector<const TorRouter*> by_speed = routers;
+  std::ranges::stable_sort(by_speed, std::greater{}, &TorRouter::bandwidth);
+  const std::set<const TorRouter*> slow(by_speed.begin() + std::ptrdiff_t(most), by_speed.end());
+  choice.keep_if("hop", fmt::format(" as Tor takes only the fastest {}", most),
+                 [&, next = routers.begin()](std::size_t /*row*/) mutable { return !slow.contains(*next++); });
+  std::erase_if(routers, [&](const TorRouter* router) { return slow.contains(router); });
+}
+
 // Each relay has a lot that lasts, so a change of the list replaces only the vanguards that it must.
 std::set<std::string> vanguards_among(const Weights& names, const VanguardDraw& draw) {
   constexpr std::uint64_t kLots = std::uint64_t{1} << 53;
@@ -123,6 +134,10 @@ std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verd
     return std::ranges::all_of(filter.flags, [&](const std::string& flag) { return has_flag(router.flags, flag); });
   });
   keep_if("least_bandwidth", "", [&](const TorRouter& router) { return router.bandwidth >= filter.least_bandwidth; });
+  for (const auto& [option, unused] : filter.unused) {
+    keep_if("hop", fmt::format(" as Tor's {} leaves them out", option),
+            [&](const TorRouter& router) { return !unused.contains(router.fingerprint); });
+  }
 
   std::vector<const TorRouter*> routers;
   std::set<const TorRouter*> taken;
@@ -134,6 +149,7 @@ std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verd
     }
     return false;
   });
+  keep_fastest(choice, routers, filter.most_routers);
   return routers;
 }
 
@@ -155,7 +171,7 @@ TorSettings tor_settings(Hop hop, std::span<const TorRouter* const> routers, con
 std::string torrc_of(const TorSettings& settings) {
   std::string lines;
   for (const auto& [option, value] : settings) {
-    lines += fmt::format("/{}\n", option);
+    lines += option == kExcludedExits ? "+" : fmt::format("/{}\n", option);
     if (!value.empty()) lines += fmt::format("{} {}\n", option, value);
   }
   return lines;

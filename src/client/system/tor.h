@@ -1,6 +1,8 @@
 // A choice of relays in Tor's terms.
 #pragma once
 
+#include <set>
+
 #include "client/filter.h"
 #include "files/tor_consensus.h"
 
@@ -9,11 +11,15 @@ namespace driftway::client {
 enum class Hop : std::uint8_t { kEntry, kMiddle, kExit };
 std::optional<Hop> hop_named(std::string_view name);  // "entry", "middle" or "exit".
 
+using UnusedRouters = std::map<std::string, std::set<std::string>>;  // Fingerprints, by the option that bars them.
+
 struct TorFilter {
   std::optional<Hop> hop;          // A router must have the flags that Tor wants there.
   std::vector<std::string> flags;  // And all of these, in any letter case.
   std::uint32_t least_bandwidth = 0;
   bool is_dialled_over_ipv6 = false;  // Then a router's IPv6 address, if it has one, must have been timed too.
+  UnusedRouters unused;
+  std::size_t most_routers = SIZE_MAX;  // Of more, the fastest are kept.
 };
 
 WallTime usable_until(const TorConsensus& consensus);  // By Tor itself.
@@ -38,7 +44,7 @@ using TorSettings = std::vector<std::pair<std::string, std::string>>;  // Tor's 
 // since Tor would take it for a nickname that anybody may have, or for a whole country.
 TorSettings tor_settings(Hop hop, std::span<const TorRouter* const> routers = {}, const VanguardDraw& draw = {});
 
-std::string torrc_of(const TorSettings& settings);  // Lines that also void any earlier ones for those options.
+std::string torrc_of(const TorSettings& settings);  // Its lines void earlier ones, but keep the user's exclusions.
 
 // A list that allows nothing, where an empty one would allow everything. Its relays are unverified, and have
 // fingerprints that no key has. There are two, because Tor refuses a lone entry relay beside an onion service.

@@ -13,6 +13,27 @@ constexpr std::size_t kLargestHeadersBytes = 64 << 10;  // With trailers, and ov
 constexpr std::size_t kLongestCauseBytes = 200;
 constexpr long kMostRedirects = 3;
 
+std::optional<std::string_view> socks_reply(long error) {
+  switch (error) {
+    case CURLPX_REPLY_NOT_ALLOWED:
+      return "its rules do not allow that, as by Tor's SafeSocks or an exit's policy";
+    case CURLPX_REPLY_CONNECTION_REFUSED:
+      return "the host refused the connection";
+    case CURLPX_REPLY_HOST_UNREACHABLE:
+    case CURLPX_REPLY_NETWORK_UNREACHABLE:
+      return "it cannot reach the host";
+    case CURLPX_REPLY_TTL_EXPIRED:
+      return "it timed out";
+    case CURLPX_REPLY_GENERAL_SERVER_FAILURE:
+    case CURLPX_REQUEST_FAILED:
+      return "the request failed";
+    case CURLPX_USER_REJECTED:
+      return "the user name or password is wrong";
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 // No exception may pass through libcurl.
@@ -63,6 +84,7 @@ CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_
   header_bytes_ = 0;
   zipped_hop_.reset();
   refusal_ = nullptr;
+  first_proxy_error_.reset();
   pace_ = {Clock::now(), deadline, patience_};
   CURL* curl = curl_.get();
   curl_easy_setopt(curl, CURLOPT_URL, url_.with_secret().c_str());
@@ -75,7 +97,29 @@ CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_
   return curl;
 }
 
+// libcurl sends an address to SOCKS5 as a number, which Tor's SafeSocks takes for a sign of a DNS leak. It sends one to
+// SOCKS4a as a name, but there Tor takes no IPv6.
+bool HttpTransfer::turns_to_other_socks() {
+  const std::string host = host_of(url_.with_secret());
+  const bool is_ipv4 = host.find_first_not_of("0123456789.") == std::string::npos;
+  const std::string& proxy = way_.proxy.url;
+  const bool wants_four = proxy.starts_with("socks5") && is_ipv4 && proxy_error() == CURLPX_REPLY_NOT_ALLOWED;
+  const bool wants_five = proxy.starts_with("socks4") && host.contains(':');
+  if ((!wants_four && !wants_five) || first_proxy_error_) return false;
+  first_proxy_error_ = proxy_error();
+  const std::string other = (wants_four ? "socks4a" : "socks5h") + proxy.substr(proxy.find("://"));
+  curl_easy_setopt(curl_.get(), CURLOPT_PROXY, other.c_str());
+  return true;
+}
+
+long HttpTransfer::proxy_error() const {
+  long error = CURLPX_OK;
+  curl_easy_getinfo(curl_.get(), CURLINFO_PROXY_ERROR, &error);
+  return error;
+}
+
 bool HttpTransfer::turns_to_tunnel(CURLcode result) {
+  if (result == CURLE_PROXY) return turns_to_other_socks();
   constexpr long kMethodNotAllowed = 405;
   constexpr long kNotImplemented = 501;
   const bool has_hung_up = result == CURLE_GOT_NOTHING || result == CURLE_RECV_ERROR || result == CURLE_SEND_ERROR;
@@ -158,6 +202,9 @@ std::string HttpTransfer::failure(CURLcode result) const {
   long tunnel_status = 0;
   curl_easy_getinfo(curl_.get(), CURLINFO_HTTP_CONNECTCODE, &tunnel_status);
   if (tunnel_status / 100 > 2) return fmt::format("{} answered {}", proxy, tunnel_status);
+  if (const auto reply = socks_reply(first_proxy_error_.value_or(proxy_error())); result == CURLE_PROXY && reply) {
+    return fmt::format("{} answered that {}", proxy, *reply);
+  }
   if (result == CURLE_COULDNT_CONNECT && way_.is_surely_proxied()) return "cannot connect to " + proxy;
   return fmt::format("{}, through {}{}", curl_easy_strerror(result), proxy,
                      way_.is_surely_proxied() ? "" : " unless no_proxy exempts it");

@@ -32,6 +32,7 @@ class HttpTransfer {
 
   // Whether the request that has just ended is to be run again as it is. Some HTTP proxies, such as Tor's, take only
   // CONNECT, and others allow that only for HTTPS. So it is tried once the proxy has turned a plain request away.
+  // Likewise, an address that a SOCKS proxy refuses is tried in the protocol's other version.
   bool turns_to_tunnel(CURLcode result);
   CURLcode perform();  // Runs the prepared request on this thread.
 
@@ -57,6 +58,8 @@ class HttpTransfer {
   template <void (HttpTransfer::*Take)(std::string_view)>
   static std::size_t take(char* bytes, std::size_t one, std::size_t size, void* self);
   static int refuse_onion(void* resolver, void* reserved, void* self);
+  bool turns_to_other_socks();
+  long proxy_error() const;
   void take_header(std::string_view line);
   void take_body(std::string_view bytes);
   std::string text_about(CURLINFO what) const;
@@ -65,6 +68,7 @@ class HttpTransfer {
   Milliseconds patience_;
   Egress::Way way_;
   bool tunnels_ = false;
+  std::optional<long> first_proxy_error_;  // Once this request has turned to the other version of SOCKS.
   Url url_;
   std::string body_;
   std::size_t largest_bytes_ = 0;

@@ -1,0 +1,38 @@
+# Tor's exits are held by an exclusion that lets only the list pass
+
+**Problem.** [One stream took Tor around `ExitNodes`](bugs/one-stream-takes-tor-to-an-unlisted-exit.md). So every use of the options for hops was read, in the source of Tor 0.4.9.11.
+
+| How Tor comes to a hop | What it checks |
+|---|---|
+| It picks an exit | `ExitNodes` and `ExcludeExitNodes` |
+| A `.exit` name, from `MapAddress` or `TrackHostExits`; a relay's own address; a circuit that exists | Only `ExcludeExitNodes`, in `connection_ap_can_use_exit` |
+| It picks a guard | `EntryNodes`, always. It refuses to start with that beside bridges, or without guards. |
+| It picks a middle | `MiddleNodes`, or the vanguards |
+| It adds a hop to an unused circuit, whose last hop becomes a middle | Nothing |
+| A controller builds a circuit | Nothing |
+
+## The design
+
+The follower adds this to the user's `ExcludeExitNodes`, between two fingerprints that no key has, by which it finds its own part again:
+
+    accept 192.0.2.7:9001, accept ...,  0.0.0.0/0,  $EVERY, $OTHER, $ROUTER
+
+Tor reads addresses there as it does an exit policy, and the first match decides. So only the listed addresses and ports pass. That also holds for a router that is new in the consensus, or has moved, before the follower has looked, and while it hangs.
+Tor's manual does not mention `accept` in this option. If a later Tor drops it, it either refuses the command or excludes every exit, and the test fails.
+
+The fingerprints only save time. Tor tries the patterns one by one, for every router and each circuit, but looks a fingerprint up first.
+They are renewed only with the list, since Tor gives up its circuits at each change of the option.
+
+For the last two rows the follower watches `CIRC` and `CIRC_MINOR`. Tor tells of a new hop before it is built, and the follower keeps no unused circuit about. Another controller can still be quicker than the follower.
+
+## Options that lost
+
+These were reasoned, and not built. The counts are for 10,000 routers and a list of 2,000.
+
+| Option | Why not |
+|---|---|
+| Fingerprints alone | A new router passes until the follower has looked, and 25,000 do not fit in a command. |
+| Patterns alone | 18 million comparisons for each circuit, against 2 million with the fingerprints. |
+| The addresses between the listed ones, as masks | About 40,000 patterns. |
+| Only closing circuits | The stream's first bytes may have left by then. |
+| Closing the hop by `ExitNodes` too, as a second lock | Tor then [builds no circuit at all](bugs/closed-exit-hop-stops-onion-services.md). |
