@@ -80,7 +80,7 @@ paths:
       tags: [public]
       summary: The verdict, with the fields of Relay as columns.
       parameters: &filter
-        - {name: country, in: query, explode: false, description: "Only relays that claim one of these. A group, such as `@eu`, stands for its countries.", schema: {type: array, items: {type: string}}}
+        - {name: country, in: query, explode: false, description: "Only relays that claim one of these, or one of its territories. A group, such as `@eu`, stands for its countries.", schema: {type: array, items: {type: string}}}
         - {name: status, in: query, explode: false, schema: {type: array, items: {enum: [verified, rejected, unverified]}}}
         - {name: basis, in: query, explode: false, description: "`other-places` includes `proven`.", schema: {type: array, items: {enum: [proven, other-places, own-town]}}}
       responses:
@@ -303,7 +303,7 @@ paths:
       tags: [public]
       summary: The date and counts of each epoch.
       parameters: &epochCountsQuery
-        - &claimedCountries {name: country, in: query, explode: false, description: "Only relays that claim one of these. A group, such as `@eu`, stands for its countries.", schema: {type: array, items: {type: string}}}
+        - &claimedCountries {name: country, in: query, explode: false, description: "Only relays that claim one of these, or one of its territories. A group, such as `@eu`, stands for its countries.", schema: {type: array, items: {type: string}}}
         - *from
         - *to
       responses:

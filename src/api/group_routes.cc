@@ -30,12 +30,10 @@ struct PageOfGroups {
   std::size_t pages() const { return rows_seen == 0 ? 1 : (rows_seen - 1) / rows_a_page + 1; }
 };
 
-void add_rows_of(const WholeGroup& group, std::size_t number, const std::set<Country>& countries,
+void add_rows_of(const WholeGroup& group, std::size_t number, const client::CountryList& countries,
                  const EpochAccounts& accounts, PageOfGroups& page, Sheet& sheet) {
   const Verdict& verdict = accounts.verdict();
-  const auto is_asked = [&](RelayIndex relay) {
-    return is_among(countries, verdict.relays[relay.value].claim.country);
-  };
+  const auto is_asked = [&](RelayIndex relay) { return is_among(countries, verdict.relays[relay.value].claim); };
   std::set<RelayIndex> members;
   std::set<RelayIndex> dissenters;
   std::set<RelayIndex> objectors;
@@ -63,7 +61,7 @@ void add_rows_of(const WholeGroup& group, std::size_t number, const std::set<Cou
 }
 
 Sheet groups_sheet(const Call& call) {
-  const std::set<Country> countries = countries_asked(call);
+  const client::CountryList countries = countries_asked(call);
   const Epoch epoch = call.epoch();
   const bool is_complete = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete;
   Sheet sheet{{{"epoch", epoch}, {"complete", is_complete}, {"behind", asks_for_outdated_held(call)}, {"pages", 1}},

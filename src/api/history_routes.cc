@@ -68,7 +68,7 @@ Sheet relay_sheet(const Call& call) {
 }
 
 Sheet epochs_sheet(const Call& call) {
-  const std::set<Country> countries = countries_asked(call);
+  const client::CountryList countries = countries_asked(call);
   const Period period(call);
   const EpochRange asked = period.epochs();
   const std::vector<EpochNote> notes = call.sources.history->notes(asked);
@@ -76,7 +76,7 @@ Sheet epochs_sheet(const Call& call) {
       about(period, notes.size()),
       {"epoch", "closed_at", "state", "relays", "verified", "by_other_places", "unverified", "rejected", "alarms"}};
   for (auto next = notes.begin(); const auto& [verified, by_other_places, unverified, rejected] :
-                                  call.sources.history->tallies(countries, notes)) {
+                                  call.sources.history->tallies(countries.places(), notes)) {
     const EpochNote& note = *next++;
     if (!period.fits_date_of(note.epoch) || call.sources.history->is_skipped(note.epoch)) continue;
     const auto count = [&](std::uint32_t relays) { return note.complete ? Json(relays) : Json(); };
@@ -90,7 +90,7 @@ Sheet epochs_sheet(const Call& call) {
 }
 
 Sheet changes_sheet(const Call& call) {
-  const std::set<Country> countries = countries_asked(call);
+  const client::CountryList countries = countries_asked(call);
   const Period period(call);
   const auto [first, last] = period.ends();
   Sheet sheet{{{"first_epoch", first.epoch},
@@ -101,9 +101,7 @@ Sheet changes_sheet(const Call& call) {
               {"change", "id", "old_country", "old_lat", "old_lon", "old_status", "old_reason", "old_basis",
                "claimed_country", "claimed_lat", "claimed_lon", "status", "reason", "basis"}};
   const std::vector<Roll> rolls = call.sources.history->rolls(std::array{first.epoch, last.epoch});
-  const auto claims_it = [&](const std::optional<Mark>& mark) {
-    return mark && is_among(countries, mark->claim.country);
-  };
+  const auto claims_it = [&](const std::optional<Mark>& mark) { return mark && is_among(countries, mark->claim); };
   for (const auto& [kind, id, before, after] : changes_between(rolls[0], rolls[1])) {
     if (!claims_it(before) && !claims_it(after)) continue;
     sheet.rows.push_back({to_string(kind), id});
@@ -116,7 +114,7 @@ Sheet changes_sheet(const Call& call) {
 }
 
 Sheet alarms_sheet(const Call& call) {
-  const std::set<Country> countries = countries_asked(call);
+  const client::CountryList countries = countries_asked(call);
   const Period period(call);
   const EpochRange asked = period.epochs();
   Sheet sheet{.columns = {"epoch", "closed_at", "claimed_country", "signs", "relays"}};
@@ -145,7 +143,7 @@ Epoch examined_epoch(const Call& call) {
 }
 
 Sheet alarmed_relays_sheet(const Call& call) {
-  const std::set<Country> countries = countries_asked(call);
+  const client::CountryList countries = countries_asked(call);
   const Epoch epoch = examined_epoch(call);
   const Statement statement = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement;
   const std::optional<EpochNote> note = call.sources.history->note(epoch);

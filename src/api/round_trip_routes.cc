@@ -9,12 +9,12 @@ namespace {
 
 constexpr std::size_t kRelaysAPage = kMostPublicRows / (2 * kMostPartners);
 
-std::vector<RelayIndex> ends_asked(const Call& call, const std::set<Country>& countries,
+std::vector<RelayIndex> ends_asked(const Call& call, const client::CountryList& countries,
                                    const EpochAccounts& accounts) {
   const std::vector<RelayIndex> named = relays_asked(call, accounts);
   std::vector<RelayIndex> ends;
   for (RelayIndex relay; const Audited& audited : accounts.verdict().relays) {
-    if (is_among(countries, audited.claim.country) && (named.empty() || std::ranges::binary_search(named, relay))) {
+    if (is_among(countries, audited.claim) && (named.empty() || std::ranges::binary_search(named, relay))) {
       ends.push_back(relay);
     }
     ++relay.value;
@@ -30,7 +30,7 @@ void add_round_trip(const Audited& from, const Audited& to, RoundTrip trip, Kilo
 }
 
 Sheet round_trips_sheet(const Call& call) {
-  const std::set<Country> countries = countries_asked(call);
+  const client::CountryList countries = countries_asked(call);
   const Epoch epoch = call.epoch();
   if (!decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is incomplete: `history round-trips` reads its block",

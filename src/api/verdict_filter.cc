@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/quoted_text.h"
-#include "client/groups.h"
 #include "explain/epoch_accounts.h"
 #include "http/client/url_text.h"
 
@@ -31,11 +30,10 @@ std::set<Value> values_asked(const Call& call, const char* name, std::initialize
 
 }  // namespace
 
-std::set<Country> countries_asked(const Call& call) {
+client::CountryList countries_asked(const Call& call) {
   if (!call.parameters.contains("country")) return {};
   try {
-    const std::vector<Country> countries = client::Groups().countries_in(url_unescaped(call.text("country")));
-    return {countries.begin(), countries.end()};
+    return client::Groups::built_in().list_of(url_unescaped(call.text("country")));
   } catch (const Invalid& cause) {
     throw HttpError(HttpStatus::kBadRequest, "country", "{}", cause.what());
   }
@@ -60,13 +58,12 @@ VerdictFilter::VerdictFilter(const Call& call)
 }
 
 std::string VerdictFilter::query() const {
-  std::string text;
+  std::string text = countries_.empty() ? "" : "?country=" + countries_.text();
   const auto add = [&](std::string_view name, const auto& values, auto word_of) {
     if (values.empty()) return;
     text +=
         fmt::format("{}{}={}", text.empty() ? '?' : '&', name, fmt::join(values | std::views::transform(word_of), ","));
   };
-  add("country", countries_, &Country::text);
   add("status", statuses_, [](Status status) { return to_string(status); });
   add("basis", bases_, [](Basis basis) { return to_string(basis); });
   return text;
@@ -77,7 +74,7 @@ Verdict VerdictFilter::applied_to(Verdict verdict) const {
   std::vector<Audited> relays = std::exchange(verdict.relays, {});
   std::vector<Finding> findings = std::exchange(verdict.findings, {});
   for (std::size_t row = 0; row < relays.size(); ++row) {
-    if (passes(countries_, relays[row].claim.country) && passes(statuses_, findings[row].status) &&
+    if (is_among(countries_, relays[row].claim) && passes(statuses_, findings[row].status) &&
         passes(bases_, findings[row].basis)) {
       verdict.relays.push_back(std::move(relays[row]));
       verdict.findings.push_back(std::move(findings[row]));

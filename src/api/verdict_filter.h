@@ -4,14 +4,18 @@
 #include <set>
 
 #include "api/route.h"
+#include "client/groups.h"
 
 namespace driftway {
 
 class EpochAccounts;
 
-std::set<Country> countries_asked(const Call& call);  // The parameter `country`, if it is given. Throws HttpError.
-inline bool is_among(const std::set<Country>& asked, Country country) {
-  return asked.empty() || asked.contains(country);
+client::CountryList countries_asked(const Call& call);  // The parameter `country`, if it is given. Throws HttpError.
+inline bool is_among(const client::CountryList& asked, Country country) {
+  return asked.empty() || asked.places().contains(country);
+}
+inline bool is_among(const client::CountryList& asked, const Claim& claim) {
+  return asked.empty() || asked.covers(claim);
 }
 
 std::vector<RelayIndex> relays_asked(const Call& call, const EpochAccounts& accounts);  // Likewise for `relay`.
@@ -27,7 +31,7 @@ class VerdictFilter {
 
  private:
   // Each lets all pass if it is empty.
-  std::set<Country> countries_;
+  client::CountryList countries_;
   std::set<Status> statuses_;
   std::set<Basis> bases_;
 };

@@ -114,10 +114,11 @@ std::chrono::hours grace_value(std::string_view text) {
 }
 
 void Filter::set(std::string_view name, std::string_view text, const Groups& groups) {
-  if (name == "country" || name == "not_in") {
-    std::vector<Country>& list = name == "country" ? claimed : excluded;
+  if (name == "country") {
+    claimed.add(groups.list_of(text));
+  } else if (name == "not_in") {
     for (const Country country : groups.countries_in(text)) {
-      if (std::ranges::count(list, country) == 0) list.push_back(country);
+      if (std::ranges::count(excluded, country) == 0) excluded.push_back(country);
     }
   } else if (name == "least_basis") {
     least_basis = std::max(least_basis, basis_named(text));
@@ -145,10 +146,10 @@ Choice::Choice(const Verdict& verdict, const Filter& filter, Spelling spelling)
   const auto claim = [&](std::size_t row) -> const Claim& { return verdict.relays[row].claim; };
   const auto finding = [&](std::size_t row) -> const Finding& { return verdict.findings.at(row); };
   const bool has_country = !filter.claimed.empty();
-  const Jurisdiction claimed(filter.claimed);
+  const Jurisdiction claimed(filter.claimed.named());
   const std::string country = spelled("country", spelling);
 
-  if (has_country) keep_if("country", "", [&](std::size_t row) { return claimed.covers(claim(row).country); });
+  if (has_country) keep_if("country", "", [&](std::size_t row) { return filter.claimed.covers(claim(row)); });
   if (filter.breadth != Breadth::kAll) {
     remove_unless(has_country ? country : "the verdict", "as not verified",
                   [&](std::size_t row) { return finding(row).status == Status::kVerified; });

@@ -11,10 +11,9 @@ namespace driftway::client {
 // How much of a country's relays to offer. Each includes those before it.
 enum class Breadth : std::uint8_t { kStrongestEvidence, kAllVerified, kAll };
 
-// A territory counts under its state too, in both lists.
 struct Filter {
-  std::vector<Country> claimed;   // Any of these. Empty: anywhere, and the evidence of relays is not compared.
-  std::vector<Country> excluded;  // The evidence must rule out every one of these.
+  CountryList claimed;            // Any of these. Empty: anywhere, and the evidence of relays is not compared.
+  std::vector<Country> excluded;  // The evidence must rule out each, which it does only with all its territories.
   std::uint16_t least_margin = 0;
   Breadth breadth = Breadth::kStrongestEvidence;
   Basis least_basis = Basis::kNone;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,20 +10,45 @@
 
 namespace driftway::client {
 
+// What a list stands for, in every command, route and library. A state brings its territories. The exception is a state
+// that only @eu or @eea names, since most of theirs are outside the Union.
+class CountryList {
+ public:
+  CountryList() = default;
+  CountryList(std::initializer_list<Country> countries) : CountryList(std::vector(countries)) {}
+  CountryList(const std::vector<Country>& countries);  // NOLINT(google-explicit-constructor): it is one.
+
+  void add(const CountryList& more);
+  CountryList within_union() const;
+
+  bool empty() const { return named_.empty(); }
+  const std::vector<Country>& named() const { return named_; }  // Each once, in the order given.
+  const std::set<Country>& places() const { return places_; }   // With their territories.
+  bool covers(const Claim& claim) const;  // Also by its point, since a relay in Nuuk may claim Denmark.
+  std::string text() const;               // Groups reads it back. It is the same however the list was spelled.
+
+ private:
+  std::vector<Country> named_;
+  std::set<Country> places_;
+  std::set<Country> left_out_;  // The territories of named states that are not among the places.
+};
+
 std::string group_name(std::string_view text);  // In lower case, and with its '@'.
 
 class Groups {
  public:
-  Groups();  // The built-in ones.
+  Groups();                         // The built-in ones.
+  static const Groups& built_in();  // The same, made once.
 
   bool has(const std::string& name) const { return members_.contains(name); }
-  void add(const std::string& name, std::string_view list) { members_.emplace(name, countries_in(list)); }
+  void add(const std::string& name, std::string_view list) { members_.emplace(name, list_of(list)); }
 
   // Of one code or group or more, with commas between them. Throws Invalid.
-  std::vector<Country> countries_in(std::string_view list) const;
+  CountryList list_of(std::string_view list) const;
+  std::vector<Country> countries_in(std::string_view list) const { return list_of(list).named(); }
 
  private:
-  std::map<std::string, std::vector<Country>> members_;  // By group_name.
+  std::map<std::string, CountryList> members_;  // By group_name.
 };
 
 }  // namespace driftway::client

@@ -238,6 +238,37 @@ TEST_F(ChoiceTest, RefusesASettingThatItDoesNotUnderstandAndNeverLoosensByARepea
   EXPECT_EQ(twice.excluded, parse_countries("DE,FR"));
 }
 
+TEST_F(ChoiceTest, TheUnionHasOnlyItsOwnTerritories) {
+  const std::vector<std::tuple<const char*, const char*, Position>> relays{
+      {"copenhagen", "DK", {557, 126}},        {"nuuk", "GL", {642, -517}},
+      {"danish nuuk", "DK", {642, -517}},      {"reunion", "RE", {-209, 555}},
+      {"french reunion", "FR", {-209, 555}},   {"french noumea", "FR", {-223, 1665}},
+      {"willemstad", "CW", {121, -689}},       {"oslo", "NO", {599, 107}},
+      {"norwegian svalbard", "NO", {782, 156}}};
+  for (const auto& [id, country, point] : relays) {
+    add(id, country, kOtherPlaces, 250, country);
+    verdict.relays.back().claim.position = point;
+  }
+  const auto within = [&](const char* list) { return ids(filter_of({{"country", list}})); };
+  EXPECT_THAT(within("@eu"), ElementsAre("copenhagen", "reunion", "french reunion"));
+  EXPECT_THAT(within("@eea"), ElementsAre("copenhagen", "reunion", "french reunion", "oslo"));
+  EXPECT_THAT(within("DK,@eu"), ElementsAre("copenhagen", "nuuk", "danish nuuk", "reunion", "french reunion"));
+  EXPECT_EQ(within("@nine-eyes").size(), relays.size());
+}
+
+TEST(Groups, AListsTextMeansTheSameAndHasOneSpelling) {
+  const Groups groups;
+  for (const auto& [list, text] : std::map<std::string, std::string>{{"us,PR,IS", "IS,US"},
+                                                                     {"PR", "PR"},
+                                                                     {"DE,@eu,RE", "@eu"},
+                                                                     {"GL,@eu,NL,CH", "@eu,CH,NL,GL"},
+                                                                     {"@eea,NO", "@eu,IS,LI,NO"},
+                                                                     {"@eea,SJ,DK,FR,NL", "@eea,DK,FR,NL,SJ"}}) {
+    EXPECT_EQ(groups.list_of(list).text(), text);
+    EXPECT_EQ(groups.list_of(text).places(), groups.list_of(list).places()) << list;
+  }
+}
+
 TEST(Groups, AreBuiltInOrTheUsersOwn) {
   Groups groups;
   for (const auto& [name, size] :

@@ -57,7 +57,9 @@ function alarmCard(alarm: Alarm, isOpen: boolean): HTMLElement {
       ),
       later(
         () => getSheet<Sheet<AlarmedRelay>>(request),
-        (sheet) => listed(request, sheet, alarm.epoch),
+        // The node adds the country's territories, which have cards of their own.
+        (sheet) =>
+          listed(request, { ...sheet, rows: sheet.rows.filter((row) => row.claimed_country === country) }, alarm.epoch),
         { isFinal: true },
       ),
     ],

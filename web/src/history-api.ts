@@ -72,6 +72,7 @@ export interface Alarm {
 
 export interface AlarmedRelay {
   id: string;
+  claimed_country: string;
   claimed_lat: number;
   claimed_lon: number;
   signs: string;

@@ -30,7 +30,7 @@ void for_each_setting(std::span<const driftway_setting> settings,
 }
 
 client::Filter filter_of(std::span<const driftway_setting> settings) {
-  const client::Groups groups;
+  const client::Groups& groups = client::Groups::built_in();
   client::Filter filter;
   for_each_setting(settings, [&](std::string_view name, std::string_view value) { filter.set(name, value, groups); });
   return filter;

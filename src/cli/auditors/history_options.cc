@@ -1,5 +1,3 @@
-#include <set>
-
 #include "cli/auditors/commands.h"
 #include "cli/auditors/history.h"
 #include "cli/common/command.h"
@@ -14,11 +12,7 @@ HistoryOptions with_groups_spelled_out(HistoryOptions options) {
   if (!options.groups.empty()) client::read_groups(options.groups, groups);
   std::string& list = options.query["country"];
   if (list.empty()) return options;
-  std::set<std::string> codes;
-  for (const Country country : parse_option("--country", [&] { return groups.countries_in(list); })) {
-    codes.emplace(country.text());
-  }
-  list = fmt::to_string(fmt::join(codes, ","));
+  list = parse_option("--country", [&] { return groups.list_of(list).text(); });
   return options;
 }
 

@@ -2,13 +2,13 @@
 #include "base/quoted_text.h"
 #include "cli/auditors/checked_export.h"
 #include "cli/auditors/history.h"
+#include "client/groups.h"
 #include "client/system/client_files.h"
 #include "config/node_files.h"
 #include "explain/relay_lookup.h"
 #include "files/csv_writer.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
-#include "geo/country_codes.h"
 #include "geo/sphere.h"
 #include "history/indexing.h"
 #include "http/client/client.h"
@@ -35,13 +35,12 @@ CheckedExport epoch_from(const Url& node, const std::string& epoch, const Histor
 }
 
 // By relay: its pairs are wanted.
-std::vector<bool> ends_wanted(const Roster& roster, const std::string& name, std::span<const Country> countries) {
+std::vector<bool> ends_wanted(const Roster& roster, const std::string& name, const client::CountryList& countries) {
   const std::vector<RelayIndex> called = relays_called(roster, name);
   std::vector<bool> wanted;
   for (RelayIndex relay; relay.value < roster.size(); ++relay.value) {
-    wanted.push_back(
-        (name.empty() || std::ranges::binary_search(called, relay)) &&
-        (countries.empty() || std::ranges::count(countries, roster[relay.value].entry.description.claim.country) > 0));
+    wanted.push_back((name.empty() || std::ranges::binary_search(called, relay)) &&
+                     (countries.empty() || countries.covers(roster[relay.value].entry.description.claim)));
   }
   return wanted;
 }
@@ -117,7 +116,7 @@ void add_findings(CheckedExport checked, const std::vector<bool>& wanted, CsvWri
 void print_round_trips(const HistoryOptions& options) {
   const std::string& code = options.query.at("country");
   const std::string& name = options.query.at("relay");
-  const std::vector<Country> countries = code.empty() ? std::vector<Country>{} : parse_countries(code);
+  const auto countries = code.empty() ? client::CountryList() : client::Groups::built_in().list_of(code);
   const bool is_period = !options.query.at("from").empty();
   std::vector<std::string> epochs{options.epoch.empty() ? "latest" : options.epoch};
   bool is_whole = true;

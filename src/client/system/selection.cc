@@ -50,7 +50,7 @@ class LastConsensus {
 }  // namespace
 
 Selection::Selection(const Settings& settings, Spelling its_spelling, bool has_own_consensus) : spelling(its_spelling) {
-  Groups groups;
+  Groups groups = Groups::built_in();
   for (const auto& [name, text] : settings) {
     if (name == "groups") failing_as(Cause::kBadFile, [&] { read_groups(text, groups); });
     if (name == "consensus") consensus = text;
