@@ -13,6 +13,7 @@ struct CounterHelp {
 
 inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"bare_pledges", "Pledges that this node sent after a close, since the reports carried too few."},
+    {"blocks_drafted", "Quorums of lists that this node has counted when it led a view."},
     {"blocks_dropped", "Blocks that this node let go of while it voted on an epoch."},
     {"blocks_judged", "Blocks whose verdict this node has computed."},
     {"directory_errors", "Times that the directory could not be read, so that the last good one was kept."},

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "log/due_changes.h"
+
 namespace driftway {
 namespace {
 
@@ -19,6 +21,28 @@ Bitmap named_by(std::size_t enough, const std::vector<List>& lists, Bitmap List:
   std::ranges::transform(lists, sets.begin(), [field](const List& list) { return &(list.*field); });
   return Bitmap::shared_by(enough, sets);
 }
+
+// By slot, since a quorum's lists may name a tenth of the roster each, and a leader counts them while all others wait.
+class NameTally {
+ public:
+  explicit NameTally(const Context& context) : slots_(change_slots(context)) {}
+
+  std::size_t count(const ChangeName& name) {  // Returns how often it has been counted.
+    by_slot_.resize(slots_);
+    auto& rivals = by_slot_.at(name.slot);
+    const auto found = std::ranges::find(rivals, name, &Counted::name);
+    return ++(found != rivals.end() ? *found : rivals.emplace_back(Counted{name})).times;
+  }
+
+ private:
+  struct Counted {
+    ChangeName name;
+    std::size_t times = 0;
+  };
+
+  std::uint32_t slots_;
+  std::vector<std::vector<Counted>> by_slot_;
+};
 
 // It may lie before the epoch's own close, so that a schedule which wrong clocks have set is put right with them.
 WallTime nearest_close_on_grid(const Context& context, WallTime time) {
@@ -45,22 +69,23 @@ bool Inclusion::permits(const Context& context, const Part& checked_change) cons
 }
 
 Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {
-  std::vector<List> lists;
-  for (const Part& part : parts) lists.push_back(body_of<List>(part.bytes));
   const std::size_t enough = context.thresholds.one_honest();
-
-  Inclusion inclusion{.reports = named_by(enough, lists, &List::reports),
-                      .nonces = named_by(enough, lists, &List::nonces)};
+  Inclusion inclusion;
+  std::vector<List> lists;
+  NameTally names(context);
+  for (const Part& part : parts) {
+    for (const ChangeName& name : std::exchange(lists.emplace_back(body_of<List>(part.bytes)).changes, {})) {
+      if (names.count(name) == enough) inclusion.changes.insert(name);
+    }
+  }
+  inclusion.reports = named_by(enough, lists, &List::reports);
+  inclusion.nonces = named_by(enough, lists, &List::nonces);
   const Bitmap listed = named_by(enough, lists, &List::listed);
   for (std::uint32_t relay = 0; relay < context.state.roster.size(); ++relay) {
     if (!listed.has(relay)) inclusion.unlisted.add(relay);
   }
   std::map<Digest, std::size_t> times_listed;
-  std::map<ChangeName, std::size_t> times_named;
   for (const List& list : lists) {
-    for (const ChangeName& name : list.changes) {
-      if (++times_named[name] == enough) inclusion.changes.insert(name);
-    }
     for (const Digest& listing : list.listings.value_or(std::vector<Digest>{})) {
       if (++times_listed[listing] == enough) inclusion.listings.insert(listing);
     }

@@ -117,10 +117,12 @@ TEST(Floods, ALeaderFetchesTheDueJoinsThatItsPoolLacks) {
   const std::shared_ptr<const Directory> stale = leader.installation.directory;
   add_joiners(scene, scene.node(8), 60);
   leader.set_directory(stale);
+  const std::uint64_t drafted = leader.view().counters["blocks_drafted"];
   scene.run_epochs(1);
   EXPECT_GT(scene.state().roster.size(), 1655);  // Two may meet in a slot.
   EXPECT_EQ(leader.disk.load<Decision>(Table::kDecision, {1})->view, View{0});
   EXPECT_GT(leader.view().counters["due_changes_fetched"], 0);
+  EXPECT_EQ(leader.view().counters["blocks_drafted"], drafted + 1) << "it counted the lists again as it waited";
 }
 
 }  // namespace

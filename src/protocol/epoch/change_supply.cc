@@ -1,5 +1,7 @@
 #include "protocol/epoch/change_supply.h"
 
+#include <ranges>
+
 namespace driftway {
 namespace {
 
@@ -13,38 +15,53 @@ const Part* ChangeSupply::find(const ChangeName& name) const {
   return pooled != nullptr && name_of(context_, body_of<Change>(pooled->bytes)) == name ? pooled : nullptr;
 }
 
-std::optional<std::vector<Part>> ChangeSupply::gather(const Inclusion& inclusion, const std::vector<Part>& lists) {
-  std::vector<Part> changes;
-  std::set<ChangeName> lacking;
-  for (const ChangeName& name : inclusion.changes) {
-    const Part* change = find(name);
-    if (change == nullptr) lacking.insert(name);
-    if (change != nullptr && find_part(changes, name.slot) == nullptr) changes.push_back(*change);
+void ChangeSupply::aim_at(const Inclusion& inclusion, const std::vector<Part>& lists) {
+  found_.clear();
+  awaited_.clear();
+  for (const ChangeName& name : inclusion.changes) awaited_[name];
+  take_what_has_come();
+  if (awaited_.empty()) return;
+  Bitmap slots;
+  for (const ChangeName& name : std::views::keys(awaited_)) {
+    slots.add(name.slot);
+    lacking_.insert(name);
   }
-  std::erase_if(lacking, [&](const ChangeName& name) { return find_part(changes, name.slot) != nullptr; });
-  if (lacking.empty()) return changes;
-  if (outbox_.due(ask_at_)) ask_for(lacking, lists);
-  lacking_.merge(lacking);
-  return std::nullopt;
+  for (const Part& list : lists) {
+    for (const ChangeName& name : body_of<List>(list.bytes).changes) {
+      if (slots.has(name.slot) && awaited_.contains(name)) awaited_[name].push_back({list.slot});
+    }
+  }
 }
 
-void ChangeSupply::ask_for(const std::set<ChangeName>& names, const std::vector<Part>& lists) {
+void ChangeSupply::take_what_has_come() {
+  for (const ChangeName& name : std::views::keys(awaited_)) {
+    if (const Part* change = find(name)) found_.emplace(name.slot, *change);
+  }
+  std::erase_if(awaited_, [this](const auto& each) { return found_.contains(each.first.slot); });
+}
+
+std::optional<std::vector<Part>> ChangeSupply::gather() {
+  take_what_has_come();
+  if (!awaited_.empty()) {
+    if (outbox_.due(ask_at_)) ask_for_the_rest();
+    return std::nullopt;
+  }
+  const auto changes = std::views::values(found_);
+  return std::vector(changes.begin(), changes.end());
+}
+
+void ChangeSupply::ask_for_the_rest() {
   ask_at_ = outbox_.now.steady + outbox_.timeouts.hedge;
   const std::vector<LinkId> members = gossip_.members();
   if (members.empty()) return;
-  const auto any_of = [this](const std::vector<LinkId>& links) { return links[outbox_.random.below(links.size())]; };
-  std::map<ChangeName, std::vector<LinkId>> holders;
-  for (const Part& list : lists) {
-    // Without a link to the signer, some go-between may have what it has.
-    const LinkId link = peers_.link_to(Seat{list.slot}).value_or(any_of(members));
-    for (const ChangeName& name : body_of<List>(list.bytes).changes) {
-      if (names.contains(name)) holders[name].push_back(link);
-    }
+  const auto any_of = [this](const auto& choices) { return choices[outbox_.random.below(choices.size())]; };
+  std::map<Seat, Bitmap> by_seat;
+  for (const auto& [name, holders] : awaited_) {
+    for (int asked = 0; asked < kHoldersAsked; ++asked) by_seat[any_of(holders)].add(name.slot);
   }
   std::map<LinkId, Bitmap> wanted;
-  for (const auto& [name, links] : holders) {
-    for (int asked = 0; asked < kHoldersAsked; ++asked) wanted[any_of(links)].add(name.slot);
-  }
+  // Without a link to the signer, some go-between may have what it has.
+  for (const auto& [seat, slots] : by_seat) wanted[peers_.link_to(seat).value_or(any_of(members))] |= slots;
   for (const auto& [link, slots] : wanted) outbox_.send(link, Want{context_.epoch(), {{Kind::kChange}, slots}});
 }
 

@@ -12,23 +12,29 @@ class ChangeSupply {
   ChangeSupply(const Context& context, Outbox& outbox, const Peers& peers, const Pool& pool, const Gossip& gossip)
       : context_(context), outbox_(outbox), peers_(peers), pool_(pool), gossip_(gossip) {}
 
+  // From now on it looks for the changes that these lists make due. It alone reads the lists.
+  void aim_at(const Inclusion& inclusion, const std::vector<Part>& lists);
   // The block's changes. Empty while one is lacking, which is then asked for.
-  std::optional<std::vector<Part>> gather(const Inclusion& inclusion, const std::vector<Part>& lists);
+  std::optional<std::vector<Part>> gather();
   void offer(const Part& change);  // Throws Invalid.
 
   // How many of its changes were asked for, and have not come.
   std::size_t lacking_of(const List& list) const;
+  std::size_t lacking() const { return lacking_.size(); }
 
  private:
   const Part* find(const ChangeName& name) const;
-  void ask_for(const std::set<ChangeName>& names, const std::vector<Part>& lists);
+  void take_what_has_come();
+  void ask_for_the_rest();
 
   const Context& context_;
   Outbox& outbox_;
   const Peers& peers_;
   const Pool& pool_;
   const Gossip& gossip_;
-  std::set<ChangeName> lacking_;
+  std::map<std::uint32_t, Part> found_;                // By slot, of those that are due.
+  std::map<ChangeName, std::vector<Seat>> awaited_;  // The others, each with the seats that name it.
+  std::set<ChangeName> lacking_;                       // Also of earlier aims.
   std::map<ChangeName, Part> fetched_;
   SteadyTime ask_at_;
 };

@@ -25,6 +25,8 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
   const auto leader = roles_.seats.find(context_.leader(view));
   if (leader == roles_.seats.end() || pool_.held(kProposals).has(view.value)) return;
   const std::optional<Consensus::Mandate> mandate = consensus.mandate();
+  // A step cannot see how long it takes, so the pause counts from the next. However slow a try is, others get a turn.
+  if (std::exchange(has_just_tried_, false)) propose_at_ = outbox_.now.steady + kBetweenTriesToPropose;
   if (!mandate || !outbox_.due(propose_at_)) return;
 
   std::optional<Digest> block = mandate->block;
@@ -34,8 +36,8 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
   } else if (std::optional<Block> made = block_from_pool(view, has_waited)) {
     block = candidates_.hold(std::move(*made));
   } else {
-    propose_at_ = outbox_.now.steady + kBetweenTriesToPropose;
-    outbox_.due(propose_at_);
+    has_just_tried_ = true;
+    outbox_.due(outbox_.now.steady + Milliseconds{1});
     return;
   }
   // Ahead of the proposal, so that nobody has to ask for it.
@@ -61,20 +63,43 @@ std::vector<Part> Proposer::fullest_quorum_of_lists(View view) const {
   return chosen;
 }
 
+Proposer::Draft::Basis Proposer::basis_in(View view) const {
+  const auto held = [this](Kind kind) { return pool_.held({kind}).count(); };
+  if (view < kGivesUpOnMissingFrom) return {held(Kind::kList)};
+  return {held(Kind::kList), held(Kind::kReport), held(Kind::kNonce), change_supply_.lacking()};
+}
+
+// The first lists to come are the colluders', and those of members whose clocks are fast.
+bool Proposer::is_thin(const Draft& draft) const {
+  return 100 * draft.inclusion.reports.count() < kLeastPercentSaved * pool_.held({Kind::kReport}).count();
+}
+
+// Other lists would mostly lack the same, so a full draft is given up only once it has been waited for.
+bool Proposer::needs_a_new_draft(View view, bool is_pressed) const {
+  if (!draft_ || draft_->view != view) return true;
+  return draft_->basis != basis_in(view) && (is_pressed || is_thin(*draft_));
+}
+
+void Proposer::make_draft(View view) {
+  Draft& draft = draft_.emplace(Draft{view, basis_in(view), fullest_quorum_of_lists(view)});
+  draft.inclusion = inclusion_of(context_, draft.lists);
+  changes_.take_up([&](const Part& change) { return draft.inclusion.permits(context_, change); });
+  change_supply_.aim_at(draft.inclusion, draft.lists);
+  outbox_.count("blocks_drafted");
+}
+
 std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed) {
   if (pool_.held({Kind::kList}).count() < context_.thresholds.quorum() ||
       valid_dealings_.count() < context_.sharing.threshold) {
     return std::nullopt;
   }
-  Body body;
-  body[Section::kLists] = fullest_quorum_of_lists(view);
-  const Inclusion inclusion = inclusion_of(context_, body[Section::kLists]);
-  const Bitmap& held = pool_.held({Kind::kReport});
-  changes_.take_up([&](const Part& change) { return inclusion.permits(context_, change); });
-  std::optional<std::vector<Part>> changes = change_supply_.gather(inclusion, body[Section::kLists]);
+  if (needs_a_new_draft(view, is_pressed)) make_draft(view);
+  const Inclusion& inclusion = draft_->inclusion;
+  std::optional<std::vector<Part>> changes = change_supply_.gather();
   if (!changes || lacks_any_of(pool_, inclusion)) return std::nullopt;
-  // The first lists to come are the colluders', and those of members whose clocks are fast.
-  if (!is_pressed && 100 * inclusion.reports.count() < kLeastPercentSaved * held.count()) return std::nullopt;
+  if (!is_pressed && is_thin(*draft_)) return std::nullopt;
+  Body body;
+  body[Section::kLists] = draft_->lists;
   body[Section::kReports] = pool_.copy({Kind::kReport}, inclusion.reports);
   Bitmap tickets = reclaims_among(context_, pool_.held({Kind::kNonce}));
   tickets |= inclusion.nonces;

@@ -28,6 +28,22 @@ class Proposer {
   void propose(const Consensus& consensus, SteadyTime view_began);
 
  private:
+  // A quorum of lists, and what they decide. Making one reads every name in every list, so a leader keeps it while it
+  // waits for what is lacking.
+  struct Draft {
+    using Basis = std::array<std::size_t, 4>;  // Counts of all that the choice of lists depends on.
+
+    View view;
+    Basis basis;
+    std::vector<Part> lists;
+    Inclusion inclusion;
+  };
+
+  Draft::Basis basis_in(View view) const;
+  bool is_thin(const Draft& draft) const;
+  bool needs_a_new_draft(View view, bool is_pressed) const;
+  void make_draft(View view);
+
   // The block that an honest leader makes of its pool. Empty while it lacks a list, a dealing, a report or a nonce that
   // it needs. Unless `is_pressed`, it is also empty while the lists so far would refuse many reports that the leader
   // holds.
@@ -44,7 +60,9 @@ class Proposer {
   ChangeSupply& change_supply_;
   Candidates& candidates_;
   const Bitmap& valid_dealings_;
+  std::optional<Draft> draft_;
   SteadyTime propose_at_;
+  bool has_just_tried_ = false;
 };
 
 }  // namespace driftway
