@@ -1,6 +1,7 @@
 #include "log/next_state.h"
 
 #include "log/tickets.h"
+#include "roster/lapse.h"
 
 namespace driftway {
 namespace {
@@ -101,7 +102,8 @@ void add_beacon(State& next, const Context& context, const Digest& beacon) {
   next.beacon = beacon;
   if (!context.takes_attendance()) return;
   const State& state = context.state;
-  next.participation = participation_of(state).after_block(state.roster, next.roster, state.epoch, beacon);
+  next.participation = participation_of(state).after_block(state.roster, next.roster, state.epoch, beacon,
+                                                           state.rules >= kFirstRulesWithLapses);
 }
 
 }  // namespace driftway

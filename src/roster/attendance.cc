@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "roster/lapse.h"
 #include "roster/listing.h"
 
 namespace driftway {
@@ -100,8 +101,8 @@ Participation Participation::at_switch(const Roster& roster, Epoch epoch, const 
   return first_participation(roster, std::move(first), beacon);
 }
 
-Participation Participation::after_block(const Roster& before, const Roster& after, Epoch closed,
-                                         const Digest& beacon) const {
+Participation Participation::after_block(const Roster& before, const Roster& after, Epoch closed, const Digest& beacon,
+                                         bool places_lapse) const {
   Participation next{.attendance = std::vector<Attendance>(after.size())};
   Bitmap reported;
   Bitmap gone = regulars;
@@ -122,7 +123,9 @@ Participation Participation::after_block(const Roster& before, const Roster& aft
   next.departed.assign(keys.begin(), keys.end());
   next.attendance = attendance_after_close(std::move(next.attendance), reported, places(), beacon);
   const Attendees roll{after, next.attendance};
-  next.regulars = driftway::regulars(roll, places_after_close(places(), roll), beacon);
+  const std::uint32_t kept = places_after_close(places(), roll);
+  next.regulars =
+      driftway::regulars(roll, places_lapse ? places_after_lapses(kept, roll, closed, beacon) : kept, beacon);
   return next;
 }
 

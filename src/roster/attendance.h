@@ -4,9 +4,9 @@
 // A relay qualifies by days of saved reports. The network has a number of *places*: as many as the qualified relays
 // that ever took part at once. The regulars are the qualified relays that reported last, one for each place.
 //
-// Safety. The log cannot tell a dead relay from one that is cut off, so silence never takes a place away, however long
-// it lasts. It only lets another qualified relay have that place. Places go only with relays that leave the roster or
-// the directory. So colluders who are 15% of the qualified relays that run, heard or not, are 15% of the regulars. They
+// Safety. The log cannot tell a dead relay from one that is cut off, so silence here only lets another qualified relay
+// have that place. Places go with relays that leave the roster or the directory, and slowly by lapse.h.
+// So colluders who are 15% of the qualified relays that run, heard or not, are 15% of the regulars. They
 // are 15 of 85 if they all qualify while the others have been cut off for over a week. Like any rule, this one cannot
 // count honest relays that are cut off before they qualify.
 // journal/attendance.md has the price of that, and the designs that lost.
@@ -68,7 +68,8 @@ struct Participation {
 
   std::uint32_t places() const { return static_cast<std::uint32_t>(regulars.count()); }
   // `before` is this one's roster. The block of `closed` has made `after` of it, and has opened `beacon`.
-  Participation after_block(const Roster& before, const Roster& after, Epoch closed, const Digest& beacon) const;
+  Participation after_block(const Roster& before, const Roster& after, Epoch closed, const Digest& beacon,
+                            bool places_lapse) const;
   bool operator==(const Participation&) const = default;
 };
 

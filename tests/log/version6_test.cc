@@ -55,6 +55,33 @@ TEST(Version6, TheLogCarriesTheRulesDrawWhole) {
             bytes(rule6::draw(subjects, chain.context->state.beacon)));
 }
 
+// The first six relays have stopped, and stay listed.
+Body body_without_six(const Chain& chain) {
+  Body body = chain.body([](std::uint32_t /*seat*/, List& list) { list.reports = list.reports - first_slots(6); });
+  std::erase_if(body[Section::kReports], [](const Part& report) { return report.slot < 6; });
+  return body;
+}
+
+TEST(Version6, IsTheFirstToLetTheSilentsPlacesLapse) {
+  RuleBook book = RuleBook::released();
+  for (Rules& rules : book.versions) rules.judge = [](auto&&...) { return Assessment{}; };  // It plays no part.
+  const auto places_after_weeks = [&](RuleVersion version) {
+    Chain chain(small_genesis(40, 4, version), book);
+    chain.close(body_without_six(chain));
+    State later = chain.context->state;
+    later.epoch = {50 * 24};
+    chain.context = std::make_shared<const Context>(chain.network, later);
+    for (int epoch = 0; epoch < 300; ++epoch) chain.close(body_without_six(chain));
+    const std::size_t places = chain.context->electorate.current.count();
+    EXPECT_EQ((chain.context->electorate.current - first_slots(6)).count(), 34);
+    chain.close();
+    EXPECT_EQ(chain.context->electorate.current.count(), 40) << "they are back";
+    return places;
+  };
+  EXPECT_EQ(places_after_weeks({5}), 40);
+  EXPECT_LT(places_after_weeks({6}), 40);
+}
+
 }  // namespace
 }  // namespace version6_test
 }  // namespace driftway::testing

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "roster/attendance.h"
 #include "roster/committee.h"
+#include "roster/lapse.h"
 #include "roster/listing.h"
 
 namespace driftway::testing {
@@ -66,6 +67,7 @@ class Months {
       if (rules.is_due_for_eviction(roster[relay])) evict(relay);
     }
     places = places_after_close(places, roll());
+    if (places_lapse) places = places_after_lapses(places, roll(), epoch(), beacon);
     beacon = random_.digest();
     ++hour;
   }
@@ -79,6 +81,7 @@ class Months {
   double abandoned_daily = 0;  // Their nodes stop, and the directory goes on listing them.
   double cut_off = 0;          // Of the honest.
   double dropped_by_mistake = 0;
+  bool places_lapse = true;  // As from version 6 on.
 
   int hour = 0;
   Digest beacon;

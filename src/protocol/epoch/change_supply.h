@@ -32,9 +32,9 @@ class ChangeSupply {
   const Peers& peers_;
   const Pool& pool_;
   const Gossip& gossip_;
-  std::map<std::uint32_t, Part> found_;                // By slot, of those that are due.
+  std::map<std::uint32_t, Part> found_;              // By slot, of those that are due.
   std::map<ChangeName, std::vector<Seat>> awaited_;  // The others, each with the seats that name it.
-  std::set<ChangeName> lacking_;                       // Also of earlier aims.
+  std::set<ChangeName> lacking_;                     // Also of earlier aims.
   std::map<ChangeName, Part> fetched_;
   SteadyTime ask_at_;
 };
