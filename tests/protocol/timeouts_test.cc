@@ -25,6 +25,14 @@ TEST(Timeouts, OfAnHourlyNetworkAreTheseAtMost) {
   EXPECT_LE(timeouts.grace, 5min);
 }
 
+// All nodes agree within two minutes of a fault's end.
+TEST(Timeouts, ThatFollowAFaultFitTwoMinutesInAnHourlyNetwork) {
+  const Timeouts timeouts(1h);
+  const Milliseconds to_be_linked = timeouts.silence + timeouts.longest_redial;
+  EXPECT_LT(to_be_linked + timeouts.quiet_before_close + timeouts.overdue, 110s);
+  EXPECT_LT(timeouts.longest_needed_refusal + timeouts.quiet_before_close + timeouts.overdue, 110s);
+}
+
 }  // namespace
 }  // namespace timeouts_test
 }  // namespace driftway

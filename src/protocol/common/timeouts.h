@@ -31,12 +31,15 @@ struct Timeouts {
   Milliseconds linger = share(6, Seconds{60}, Seconds{1});  // An old link stays, for its far end to catch up over.
   Milliseconds longest_redial = share(8, Seconds{10}, Seconds{1});
   Milliseconds longest_refusal =
-      share(6, Seconds{600}, Seconds{1});  // Before a node that has no room is dialled again.
+      share(6, Seconds{600}, Seconds{1});  // Before a node that has no room is dialled again,
+  Milliseconds longest_needed_refusal = std::min<Milliseconds>(longest_refusal, Seconds{45});  // unless it is needed.
   Milliseconds first_view = share(4, Seconds{4}, Seconds{1});
   // To which slow disks or lines can lengthen one. A short outage can too, and the log must go on two minutes after it.
   Milliseconds longest_slow_view = share(8, Seconds{100});
   Milliseconds leaders_patience = first_view / 4;  // For fuller lists, or for the votes that finalize an earlier view.
   Milliseconds overdue = 2 * first_view;           // From the close. Then members that lack links ask for go-betweens.
+  // From this before the close until then, a node that is level checks nothing slow that anybody can offer.
+  Milliseconds quiet_before_close = std::min<Milliseconds>(report_slack, Seconds{20});
   Milliseconds long_overdue{60'000};
   Milliseconds before_the_bulk =
       share(200, Milliseconds{250});                        // From serving a table to storing the rest of its epoch.

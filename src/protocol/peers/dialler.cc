@@ -12,7 +12,9 @@ constexpr int kMostRefusals = 4;
 
 void Dialler::reach(const Endpoint& endpoint) {
   Attempts& attempts = attempts_[endpoint];
-  const SteadyTime not_before = std::max(attempts.not_before, attempts.refused_until);
+  const SteadyTime at_the_latest =
+      is_in_need_ ? attempts.refused_at + outbox_.timeouts.longest_needed_refusal : SteadyTime::max();
+  const SteadyTime not_before = std::max(attempts.not_before, std::min(attempts.refused_until, at_the_latest));
   if (attempts.dialling || (attempts.failures > 0 && outbox_.now.steady < not_before)) return;
   attempts.dialling = true;
   if (!attempts.unanswered_since) attempts.unanswered_since = outbox_.now.steady;
@@ -37,6 +39,7 @@ void Dialler::on_closed_by_peer(const Endpoint& endpoint, Milliseconds lasted) {
   Attempts& attempts = attempts_[endpoint];
   attempts.refusals = lasted < outbox_.timeouts.request ? std::min(attempts.refusals + 1, kMostRefusals) : 0;
   if (attempts.refusals <= 1) return;
+  attempts.refused_at = outbox_.now.steady;
   attempts.refused_until = after_about(
       std::min(kFirstWait * (1 << kDoublingsForARefusal * (attempts.refusals - 1)), outbox_.timeouts.longest_refusal));
 }

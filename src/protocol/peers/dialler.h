@@ -22,6 +22,8 @@ class Dialler {
   // until places are drawn again.
   void on_closed_by_peer(const Endpoint& endpoint, Milliseconds lasted);
   void forget_refusals();  // A new epoch.
+  // A crash or a faulty line looks like a refusal. So only a node that can do without a link waits long after one.
+  void set_in_need(bool is_in_need) { is_in_need_ = is_in_need; }
   void forget_all_but(const std::set<Endpoint>& wanted);
 
   // Those of the preferred family, and the others too while none of those answers. Routes come late, go, or lead
@@ -35,6 +37,7 @@ class Dialler {
     int failures = 0;
     SteadyTime not_before;
     int refusals = 0;  // In a row.
+    SteadyTime refused_at;
     SteadyTime refused_until;
     std::optional<SteadyTime> unanswered_since;
   };
@@ -44,6 +47,7 @@ class Dialler {
 
   Outbox& outbox_;
   std::map<Endpoint, Attempts> attempts_;
+  bool is_in_need_ = false;
 };
 
 }  // namespace driftway

@@ -209,6 +209,9 @@ void Peers::maintain() {
   handshake_.forget_the_gone();
   if (now >= next_spares_at_) look_further();
   const std::set<Endpoint> wanted = link_plan_.choose_endpoints();
+  if (own_.stage == Stage::kOpen) open_at_ = now;
+  const bool is_overdue = now > std::max(open_at_, entered_at_) + 2 * outbox_.timeouts.overdue;
+  dialler_.set_in_need(is_overdue || neighbours_.in_use().size() < kNeighbours);
   link_plan_.dial(wanted);
 
   const bool is_member = overlay_.roles().is_member();

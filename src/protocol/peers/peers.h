@@ -89,6 +89,7 @@ class Peers {
   const Neighbours& neighbours() const { return neighbours_; }
   bool most_neighbours(const std::function<bool(LinkId)>& holds) const { return neighbours_.most(holds); }
   Epoch newest_heard() const { return std::max(own_.epoch, neighbours_.newest_heard()); }
+  bool are_ahead() const { return newest_heard() > overlay_.context().epoch(); }  // Then this node is *behind*.
   // For this epoch, links to as many draws as Neighbours::sample_says needs for that claim.
   void canvass(Claim claim) { link_plan_.canvass(std::move(claim)); }
 
@@ -126,6 +127,7 @@ class Peers {
   Progress own_;
   Progress furthest_;  // That any peer has ever claimed.
   SteadyTime entered_at_;
+  SteadyTime open_at_;  // When the epoch was last seen to be.
   SteadyTime maintain_at_;
   std::uint64_t defects_met_ = 0;
   Bitmap seats_named_;  // In this epoch's warnings.
