@@ -42,7 +42,7 @@ struct DirectoryOptions {
   std::filesystem::path onionoo;
   std::filesystem::path directory;
   std::vector<std::string> requests;
-  std::filesystem::path exclude;
+  std::vector<std::string> exclude;
   std::string network;            // Before there is a genesis.
   std::filesystem::path genesis;  // `out` needs it, and `key`.
   std::filesystem::path key;

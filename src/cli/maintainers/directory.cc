@@ -134,8 +134,8 @@ void run_directory(const DirectoryOptions& options) {
     }
     basis.last = parse_edition_rows(text, name);
   }
-  if (!options.exclude.empty()) {
-    read_csv(options.exclude, {.required = {"id"}}, [&](CsvRow& row) {
+  for (const std::filesystem::path file : options.exclude) {
+    read_csv(file, {.required = {"id"}}, [&](CsvRow& row) {
       const std::string_view id = row.text("id");
       if (options.directory.empty() && !tor_fingerprint(id))
         throw Invalid("{} is no Tor fingerprint, so it would ban nobody", quoted_text(id));

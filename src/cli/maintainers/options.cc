@@ -63,7 +63,8 @@ void add_directory(CLI::App& program) {
           ->add_option("--requests", options.requests, "Files that `request --tor-key` wrote, or folders of them")
           ->type_name("PATH")
           ->excludes(csv);
-  command.option("--exclude", options.exclude, "FILE", "CSV with a column id: relays to leave out");
+  command.app->add_option("--exclude", options.exclude, "CSV files with a column id: relays to leave out")
+      ->type_name("FILE");
   CLI::Option* genesis = command.option("--genesis", options.genesis, "FILE", "The network's genesis file");
   CLI::Option* name =
       command.option("--network", options.network, "NAME", "Its name, before it has one")->excludes(genesis);
@@ -100,7 +101,7 @@ void add_restart(CLI::App& program) {
   CLI::Option* node =
       command.option("--node", options.node, "URL", "Or your node's local_http or monitor_http")->excludes(config);
   command.app->add_flag("--force", options.force,
-                        "Go on although the log may be moving, or the new seats look unsound");
+                        "Go on although the log may be moving, too few relays answer, or the new seats look unsound");
   command.app->parse_complete_callback([=] {
     if (record->empty() && out->empty()) throw CLI::RequiredError("a proposal's FILE, or --out");
     if (record->empty() || !key->empty() || (out->empty() && node->empty())) return;
