@@ -55,6 +55,13 @@ paths:
       parameters:
         - {name: first, in: path, required: true, description: Its first epoch., schema: {$ref: "#/components/schemas/Whole"}}
       responses: *bytes
+  /v1/sightings:
+    get:
+      tags: [monitor]
+      summary: For `restart`, the node's directory, and the places in the electorate that have pledged for its open epoch.
+      responses:
+        "200": {description: What it has seen., content: {application/json: {}}}
+        default: *error
   /v1/endorsements:
     post:
       tags: [local]
@@ -461,7 +468,7 @@ components:
         restart:
           type: object
           additionalProperties: false
-          minProperties: 8
+          minProperties: 9
           properties:
             pledged_percent: {type: integer, description: "Of the regular relays, for the open epoch so far. It takes 60."}
             last_pledged_percent: *maybeInteger
@@ -470,6 +477,7 @@ components:
             pledges_from: *whole
             endorsed: &restartRecord {type: [object, "null"], properties: {hash: *hash, base: *whole, first_epoch: *whole}}
             endorsed_percent: *whole
+            files: {type: array, items: {type: string}, description: "In a stall, what the node makes of each maintainer's `.restart` file."}
             last: *restartRecord
         expected_relays: *maybeInteger
         network_relays: *maybeInteger

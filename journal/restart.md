@@ -83,7 +83,7 @@ A small network must be able to leave out its dead too. So of n electors, a reco
 | Speak, pledge, gate, endorse | `protocol/epoch/promises.h` |
 | Gathering endorsements | `protocol/epoch/endorsements.h` |
 | Passing a restart on, and adopting it | `protocol/sync/restarts.h` |
-| Orphans | `Retention`, which fetches one as it does any epoch that a neighbour holds |
+| Orphans | `protocol/sync/orphan_search.h`, and `Retention` for whole ones |
 
 The state after a record is the base's next state, with its epoch, committee and previous block replaced. The close stays, and is long past. So the first epoch closes empty, and its beacon schedules the second.
 

@@ -87,7 +87,8 @@ void add_simulate_command(CLI::App& program) {
   command->add_option("--seats", sweep->trial.seats, "0: from 4 to 13, by seed")->check(CLI::Range(0, 256));
   command->add_option("--epochs", sweep->trial.faulty_epochs, "With faults, before healing")->check(CLI::Range(1, 50));
   command->add_option("--jobs", sweep->jobs, "Seeds that run at once")->check(CLI::Range(1, 256));
-  command->add_flag("--restarts", sweep->restarts, "Stall the log for good, and restart it");
+  CLI::Option* restarts = command->add_flag("--restarts", sweep->restarts, "Stall the log for good, and restart it");
+  command->add_flag("--newcomers", sweep->trial.has_newcomers, "In a roster that is mostly newcomers")->needs(restarts);
   command->add_flag("--hourly", sweep->trial.is_hourly, "Epochs of an hour. Otherwise most take 150 or 240 s");
   command->add_option("--trace-lines", sweep->trial.trace_lines, "How much of a run's end is printed");
   command->add_flag("--trace", sweep->always_trace, "Print it even if every promise held");

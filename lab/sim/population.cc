@@ -11,7 +11,8 @@ constexpr std::uint32_t kUpgradeNoticeEpochs = 2;
 
 Scenario draw_truth(const Shape& shape, Dice& dice) {
   static const auto kWorld = std::make_shared<const World>(1, Settings{{"mistaken", "0"}, {"outages", "0"}});
-  std::vector<bool> colludes(shape.honest_relays + shape.colluding_relays + shape.most_newcomers);
+  std::vector<bool> colludes(shape.honest_relays + shape.colluding_relays + shape.newcomer_relays +
+                             shape.most_newcomers);
   std::fill_n(colludes.begin() + shape.honest_relays, shape.colluding_relays, true);
   Scenario peaceful = Scenario::of(kWorld, colludes, dice);
   if (!shape.real_audit) return peaceful;
@@ -31,10 +32,11 @@ RuleBook rules_of(const Shape& shape) {
 
 std::string Shape::describe() const {
   return fmt::format(
-      "{} honest relays on {} nodes, {} colluders on {}, {} followers; {} seats for {} epochs of {} s; {} recent; {} "
+      "{} honest relays on {} nodes, {} colluders on {}, {} followers, {} newcomers on {}; {} seats for {} epochs of "
+      "{} s; {} recent; {} "
       "audit; {} closed; {} kinds of address{}; from version {}",
-      honest_relays, honest_nodes, colluding_relays, colluding_nodes, followers, seats, term_epochs,
-      epoch_length.count(), recent_epochs, real_audit ? "real" : "quick", closed_nodes, families.size(),
+      honest_relays, honest_nodes, colluding_relays, colluding_nodes, followers, newcomer_relays, newcomer_nodes, seats,
+      term_epochs, epoch_length.count(), recent_epochs, real_audit ? "real" : "quick", closed_nodes, families.size(),
       address_for_each_relay ? ", one for each relay" : "", first_rules.value);
 }
 
@@ -65,6 +67,13 @@ Population::Population(const Shape& shape, std::uint64_t seed)
         node.settings.relays.emplace_back(new_relay(has_own ? new_addresses(node.settings.families) : node.addresses));
     genesis.founders.push_back(
         {{relay.description, relay.key.public_key(), sharing_key_of(relay.key)}, KeptStanding::of_founder()});
+    directory.by_id[relay.description.id] = listing_of(relay);
+  }
+  const std::size_t first_newcomer = founders_.size();
+  for (std::uint32_t index = 0; index < shape.newcomer_relays; ++index) {
+    if (index < shape.newcomer_nodes) founders_.push_back(empty_node(kIpv4 | kIpv6));
+    Installation& node = founders_[first_newcomer + index % shape.newcomer_nodes];
+    const HostedRelay& relay = node.settings.relays.emplace_back(new_relay(node.addresses));
     directory.by_id[relay.description.id] = listing_of(relay);
   }
   network_ = std::make_shared<const Network>(genesis, rules_of(shape));

@@ -6,13 +6,15 @@
 
 namespace driftway::sim {
 
-// Nodes are numbered in this order: honest hosts, colluding hosts, followers.
+// Nodes are numbered in this order: honest hosts, colluding hosts, followers, newcomers.
 struct Shape {
   std::uint32_t honest_nodes = 4;
   std::uint32_t honest_relays = 4;
   std::uint32_t colluding_nodes = 0;
   std::uint32_t colluding_relays = 0;
-  std::uint32_t followers = 0;  // They host no relay.
+  std::uint32_t followers = 0;       // They host no relay.
+  std::uint32_t newcomer_nodes = 0;  // Their relays are listed from the start, but are no founders, and so no regulars.
+  std::uint32_t newcomer_relays = 0;
   std::uint32_t seats = 4;
   std::vector<Families> families{kIpv4};  // The nodes take these in turn.
   bool address_for_each_relay = false;

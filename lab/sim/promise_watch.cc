@@ -67,8 +67,15 @@ void PromiseWatch::note_pledges(const Items& items) {
 void PromiseWatch::on_endorsements(const Machine& honest, const Endorsements& sent) {
   const auto last = honest.disk.get(kLastEndorsed).transform(decode<RestartRecord>);
   const auto endorsed = records_.find(sent.record);
-  demand(endorsed != records_.end() && last && last->first_epoch() >= endorsed->second.record.first_epoch(),
+  const bool is_known = endorsed != records_.end();
+  const auto is_its_own = [&](std::uint32_t place) {  // Nobody else has sent it.
+    return !population_.colludes(reference_[sent.epoch].context->electorate.keys.at(place)) &&
+           !(is_known && endorsed->second.signatures.contains(place));
+  };
+  const bool has_the_floor = is_known && last && last->first_epoch() >= endorsed->second.record.first_epoch();
+  demand(has_the_floor || std::ranges::none_of(sent.held.members(), is_its_own),
          "Sync: node {} sent an endorsement before its floor was on its disk", honest.host);
+  if (!is_known) return;
   std::size_t added = 0;
   for (const auto& [place, signature] : sent.signatures) {
     added += endorsed->second.signatures.emplace(place, signature).second ? 1 : 0;

@@ -42,7 +42,7 @@ bool RestartAttacker::on_incoming(LinkId link, const Message& message) {
   const auto* theirs = std::get_if<Endorsements>(&message);
   if (theirs == nullptr) return true;
   Endorsements reply{theirs->epoch, theirs->record, {}, {}, static_cast<std::uint8_t>(theirs->replies_left / 2)};
-  if (adversary_.endorses_all) {
+  if (adversary_.endorses_all && adversary_.simulation.promises.records().contains(theirs->record)) {
     const RestartRecord& record = adversary_.simulation.promises.records().at(theirs->record).record;
     for (const auto& [place, signature] : adversary_.endorsements_of(record)) {
       reply.signatures.push_back({place, signature});

@@ -37,6 +37,15 @@ Shape draw_restart_shape(Dice& dice, Disaster disaster) {
   return shape;
 }
 
+// Their nodes take nearly all of the overlay's draws.
+Shape with_newcomers(Shape shape) {
+  shape.newcomer_nodes = 16;
+  shape.newcomer_relays = shape.most_changes = 20 * (shape.honest_relays + shape.colluding_relays);
+  shape.first_rules = kNewestRules;  // Version 4 seats a newcomer at once.
+  shape.real_audit = false;
+  return shape;
+}
+
 // With only 45% of the relays honest and left, the colluders' reports are needed.
 TrickMix draw_restart_mix(Dice& dice, Disaster disaster) {
   std::vector<Trick> tricks{Trick::kStall,     Trick::kEchoVotes,     Trick::kFalseLists,    Trick::kEquivocate,
@@ -62,7 +71,7 @@ class RestartTrial {
   void restore_a_disk();
   void calm_down();
   void demand_a_verdict();
-  void demand_orphans_everywhere(Epoch healed_in);
+  void demand_orphans_everywhere();
   Machine& any_endorser();  // Or any node, if there is none.
   void bring_the_committee_back();
   Machine& any_node() { return *honest_[dice_.below(honest_.size())]; }
@@ -91,7 +100,7 @@ void RestartTrial::choose_victims() {
   for (Machine* node : honest_) by_seats.emplace(node->view().seats.size(), node);
   for (const auto& [seats, node] : by_seats) {
     const std::size_t relays = node->installation.settings.relays.size();
-    if (relays == 0 || relays > left) continue;
+    if (node->host >= shape.honest_nodes || relays > left) continue;
     left -= relays;
     victims_.push_back(node);
   }
@@ -236,17 +245,16 @@ void RestartTrial::demand_a_verdict() {
   ++timeline_.counts["seen: the log went on without a further command"];
 }
 
-void RestartTrial::demand_orphans_everywhere(Epoch healed_in) {
+void RestartTrial::demand_orphans_everywhere() {
   const Gaps gaps = Gaps::of(honest_.front()->disk);
   for (Epoch epoch; epoch < reference_.open_epoch(); epoch = epoch + 1) {
     const auto holds = [&](const Machine* node) { return node->disk.has(Table::kOpenings, epoch); };
     if (gaps.that_skips(epoch) == nullptr || std::ranges::none_of(honest_, holds)) continue;
-    // A node without relays is no keeper. It fetches an orphan that is recent, and later drops all but the seal.
+    // A node without relays is no keeper. Of an orphan that is no longer recent it has only the seal.
     const auto has_done_its_part = [&](const Machine* node) {
       const NodeSettings& settings = node->installation.settings;
-      const auto is_old_in = [&](Epoch open) { return epoch < gaps.back_from(open, settings.recent_epochs); };
-      return holds(node) || (settings.relays.empty() && is_old_in(node->head().epoch) &&
-                             (node->disk.has(Table::kSeal, epoch) || is_old_in(healed_in + 1)));
+      const bool is_old = epoch < gaps.back_from(node->head().epoch, settings.recent_epochs);
+      return holds(node) || (settings.relays.empty() && is_old && node->disk.has(Table::kSeal, epoch));
     };
     for (int waited = 0; !std::ranges::all_of(honest_, has_done_its_part); ++waited) {
       demand(waited < kEpochsToSpreadAnOrphan, "Saved: some keepers still lack the orphan of epoch {}", epoch.value);
@@ -282,13 +290,12 @@ void RestartTrial::play(bool has_turmoil) {
   faults_.heal();
   adversary_.pledges_for_all = true;
   for (Machine* node : victims_) node->start();
-  const Epoch healed_in = reference_.open_epoch();
   demand_recovery(simulation_);
   for (const Machine* node : honest_) {
     demand(Gaps::of(node->disk).newest_start() == reference_.newest_restart(), "Restart: node {} has missed one",
            node->host);
   }
-  demand_orphans_everywhere(healed_in);
+  demand_orphans_everywhere();
   senders_.ask_again();
   reference_.check_recompute(any_node());
 }
@@ -301,6 +308,7 @@ TrialResult run_restart_trial(std::uint64_t seed, const TrialOptions& options) {
   const bool has_turmoil = seed / kDisasterNames.size() % 3 != 0;
   Shape shape = draw_restart_shape(dice, disaster);
   if (options.is_hourly) shape.epoch_length = std::chrono::hours{1};
+  if (options.has_newcomers) shape = with_newcomers(shape);
   Simulation simulation(shape, seed);
   Adversary adversary(simulation, draw_restart_mix(dice, disaster));
   RestartTrial trial(simulation, adversary, disaster);

@@ -67,8 +67,10 @@ bool Simulation::progresses_until(const std::function<bool()>& holds, Time at_mo
   }
   for (const Machine* machine : honest) {
     if (!machine->is_running() || machine->view().seats.empty()) continue;
-    demand(machine->view().waits_because.contains("restart"),
-           "Pause: node {} does not say that only a restart can go on", machine->host);
+    const NodeView view = machine->view();
+    demand(view.is_paused || view.restart.lacks_pledges, "Pause: node {} does not say why it waits", machine->host);
+    demand(!view.is_paused || view.waits_because.contains("until a restart") == allows_restart(view.rules, view.epoch),
+           "Pause: node {} is wrong about whether a restart can end it", machine->host);
   }
   throw Paused();
 }

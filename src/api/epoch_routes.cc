@@ -1,4 +1,6 @@
 // Where an epoch stands.
+#include <set>
+
 #include "api/route.h"
 #include "http/json.h"
 
@@ -16,6 +18,18 @@ Json blank_summary(Epoch epoch) {
   return summary;
 }
 
+// By the block that follows it. An orphan has none, and a restart's base may have two. Release 0.5.0 marks a base only
+// in its orphan.
+std::optional<bool> was_late(const Call& call, Epoch epoch) {
+  if (call.skipped_by(epoch)) return std::nullopt;
+  std::optional<bool> is_marked;
+  for (const Epoch later : std::set{epoch + 1, call.gaps().after(epoch)}) {
+    const auto next = call.sources.archive.load<Decision>(Table::kDecision, later);
+    if (next) is_marked = is_marked.value_or(false) || next->header.previous_was_late;
+  }
+  return is_marked;
+}
+
 void describe_sealed(const Call& call, const Statement& statement, Json& summary) {
   const Archive& archive = call.sources.archive;
   summary["state"] = statement.complete ? "complete" : "incomplete";
@@ -28,9 +42,7 @@ void describe_sealed(const Call& call, const Statement& statement, Json& summary
   if (const auto sealed_at = archive.load<WallTime>(Table::kSealedAt, statement.epoch)) {
     summary["sealed_at_ms"] = unix_ms(*sealed_at);
   }
-  if (const auto next = archive.load<Decision>(Table::kDecision, statement.epoch + 1)) {
-    summary["late"] = next->header.previous_was_late;
-  }
+  summary["late"] = or_null(was_late(call, statement.epoch));
 }
 
 void describe_current(const Call& call, Json& summary) {

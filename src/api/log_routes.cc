@@ -10,30 +10,43 @@ HttpResponse genesis(const Call& call) {
   return call.brief(call.cached("genesis", true, [&] { return binary_response(encode(call.genesis())); }));
 }
 
+// The start of the earliest term from which one page leads to `current`. Restarts leave terms out, so it goes by count.
+Epoch start_of_last_page(const Gaps& gaps, Epoch current, std::uint32_t term_epochs) {
+  for (std::uint32_t count = 0; count < kHandoversAPage && current != Epoch{0}; current = current - term_epochs) {
+    if (gaps.opened_by(current)) ++count;
+  }
+  return current;
+}
+
+// Whether it has each handover that the line goes through. One from a restart's base leads only to an orphan.
+bool is_whole(const std::vector<Handover>& page, const Gaps& gaps, EpochRange terms, std::uint32_t term_epochs) {
+  for (Epoch start = terms.end; start > terms.first; start = start - term_epochs) {
+    const std::optional<Epoch> last = gaps.opened_by(start);
+    if (last && gaps.that_skips(start) == nullptr) return !page.empty() && page.back().seal.statement.epoch >= *last;
+  }
+  return true;
+}
+
 HttpResponse handovers(const Call& call) {
   const Genesis& genesis = call.genesis();
+  const Gaps gaps = call.gaps();
   const Epoch unsealed = call.view.stage == Stage::kSealed ? call.view.epoch + 1 : call.view.epoch;
   const Epoch current = genesis.term_start(unsealed);
   const bool is_latest = !call.parameters.contains("from");
-  const std::uint32_t latest_terms = std::min(current.value / genesis.term_epochs, kHandoversAPage);
   const Epoch first =
-      is_latest ? current - latest_terms * genesis.term_epochs : genesis.term_start({call.number("from")});
+      is_latest ? start_of_last_page(gaps, current, genesis.term_epochs) : genesis.term_start({call.number("from")});
   if (first >= current) return call.brief(binary_response(encode(std::vector<Handover>{})));
 
   const std::uint32_t terms_behind = (current.value - first.value) / genesis.term_epochs;
-  const Epoch last = first + std::min(terms_behind, kHandoversAPage) * genesis.term_epochs;
+  const Epoch last = is_latest ? current : first + std::min(terms_behind, kHandoversAPage) * genesis.term_epochs;
   const bool is_current = is_latest || terms_behind == 1;
-  const Gaps gaps = call.gaps();
   const std::string name = fmt::format("handovers {} {} {}", first.value, last.value, gaps.newest_start().value);
   HttpResponse response = call.cached(name, is_current, [&] {
     const std::vector<Handover> page = load_handovers(genesis, call.sources.archive, first, last);
-    std::size_t ended_terms = 0;
-    for (Epoch end = last; end > first; end = end - genesis.term_epochs)
-      ended_terms += gaps.that_skips(end - 1) == nullptr ? 1 : 0;
-    if (page.size() != ended_terms) call.missing(first, "handovers from the term");
+    if (!is_whole(page, gaps, {first, last}, genesis.term_epochs)) call.missing(first, "handovers from the term");
     return binary_response(encode(page));
   });
-  if (terms_behind > kHandoversAPage) {
+  if (last < current) {
     response.headers.set("Link", fmt::format("</v1/handovers?from={}>; rel=\"next\"", last.value));
   }
   return call.brief(std::move(response));
@@ -43,7 +56,7 @@ HttpResponse handovers(const Call& call) {
 HttpResponse last_handover(const Call& call) {
   return call.sealed_resource("handover", [&](Epoch epoch) {
     const Epoch term = call.genesis().term_start(epoch);
-    if (term == Epoch{0} || call.skipped_by(term - 1)) return binary_response(encode(std::vector<Handover>{}));
+    if (!call.gaps().opened_by(term)) return binary_response(encode(std::vector<Handover>{}));
     const std::vector<Handover> one =
         load_handovers(call.genesis(), call.sources.archive, term - call.genesis().term_epochs, term);
     if (one.empty()) call.missing(epoch, "handover to the committee");

@@ -35,7 +35,7 @@ std::string with_offset_sign(std::string time) {
 Epoch end_of_any_log(const Call& call) {
   constexpr std::int64_t kMostEpochsDue = 100'000;  // So that a wrong clock cannot make a period endless.
   const NodeView& view = call.view;
-  const bool is_sealed = view.stage == Stage::kSealed || (!view.caught_up && view.newest_heard > view.epoch);
+  const bool is_sealed = view.stage == Stage::kSealed || (!view.caught_up && view.is_behind());
   const Milliseconds overdue = call.sources.clock.now().wall - view.closes_at;
   if (view.caught_up || overdue < Milliseconds{}) return view.epoch + (is_sealed ? 1 : 0);
   return view.epoch + static_cast<std::uint32_t>(1 + std::min(overdue / call.genesis().epoch_length, kMostEpochsDue));

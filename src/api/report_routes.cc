@@ -1,5 +1,6 @@
 // Submitting a report, and asking what became of it. `saved` and `refused` come only from a final block in the store.
-// If a restart skipped the epoch, the report is `skipped` for as long as no such block has turned up.
+// If a restart skipped the epoch, the report is `skipped` once the node has asked its peers for such a block, and for
+// as long as none has turned up.
 #include "api/route.h"
 #include "http/json.h"
 
@@ -45,11 +46,18 @@ HttpResponse fate(const ReceiptBook& book, const Enquiry& report) {
 }
 
 // Another node may have sealed a final block, given receipts and died. This one must not contradict those.
-std::string_view fate_without_seal(const Archive& archive, const Enquiry& report) {
-  const auto block = archive.load<Block>(Table::kBlock, report.epoch);
-  if (!block) return "skipped";
-  const Part* held = find_part(block->body[Section::kReports], report.relay.value);
-  return held != nullptr && part_hash(held->bytes) == report.hash ? "saved" : "refused";
+std::optional<std::string_view> fate_in_a_gap(const Call& call, const Enquiry& report) {
+  const Archive& archive = call.sources.archive;
+  if (const auto block = archive.load<Block>(Table::kBlock, report.epoch)) {
+    const Part* held = find_part(block->body[Section::kReports], report.relay.value);
+    return held != nullptr && part_hash(held->bytes) == report.hash ? "saved" : "refused";
+  }
+  if (archive.get({Table::kDecision, report.epoch}) || archive.get({Table::kSeal, report.epoch})) return std::nullopt;
+  const bool has_asked = call.view.epoch >= report.skipped_by.value() &&
+                         std::ranges::count(call.view.restart.unsought_orphans, report.epoch) == 0;
+  if (has_asked || !call.gaps().may_be_orphan(report.epoch)) return "skipped";
+  throw HttpError(HttpStatus::kUnavailable, "epoch", "this node has yet to ask its peers whether epoch {} was decided",
+                  report.epoch.value);
 }
 
 HttpResponse fate_so_far(const Call& call, Enquiry report, bool is_open) {
@@ -57,16 +65,17 @@ HttpResponse fate_so_far(const Call& call, Enquiry report, bool is_open) {
   const ReceiptBook* book = receipt_book(call, epoch);
   report.skipped_by = call.skipped_by(epoch);
   if (book != nullptr) return fate(*book, report);
-  if (report.skipped_by && !call.sources.archive.get({Table::kSeal, epoch})) {
-    return report.answer(fate_without_seal(call.sources.archive, report), nullptr, HttpStatus::kOk);
+  if (report.skipped_by) {
+    if (const auto state = fate_in_a_gap(call, report)) return report.answer(*state, nullptr, HttpStatus::kOk);
+  } else if (is_open) {
+    return report.answer("pending", nullptr, HttpStatus::kAccepted);
   }
-  if (is_open) return report.answer("pending", nullptr, HttpStatus::kAccepted);
   // A sender that took a 404 for the last word would never get its proof.
   if (epoch < call.view.epoch && epoch >= call.gaps().back_from(call.view.epoch, call.view.recent_epochs)) {
     throw HttpError(HttpStatus::kUnavailable, "epoch", "this node is still fetching the block of epoch {}",
                     epoch.value);
   }
-  call.missing(epoch, "block");
+  throw_missing(call.view, epoch, "block");
 }
 
 HttpResponse submit(const Call& call) {

@@ -23,11 +23,29 @@ HttpResponse restart_index(const Call& call) {
 HttpResponse restart_proof(const Call& call) {
   const Epoch first{call.number("first")};
   const Gaps gaps = call.gaps();
-  if (std::ranges::count(gaps.all, first, &Gap::proven_under) == 0) {
+  auto gap = std::ranges::find(gaps.all, first, &Gap::proven_under);
+  if (gap == gaps.all.end())  // A later record's proof may be all that the node has of it.
+    gap = std::ranges::find(gaps.all, first, [](const Gap& each) { return each.record.first_epoch(); });
+  if (gap == gaps.all.end()) {
     throw HttpError(HttpStatus::kNotFound, "first", "this node knows of no restart at epoch {}", first.value);
   }
-  return call.brief(call.cached(fmt::format("restart {}", first.value), first == gaps.newest_start(),
-                                [&] { return binary_response(call.stored(Table::kRestart, first, "restart")); }));
+  const Epoch key = gap->proven_under;
+  return call.brief(call.cached(fmt::format("restart {}", key.value), key == gaps.newest_start(),
+                                [&] { return binary_response(call.stored(Table::kRestart, key, "restart")); }));
+}
+
+// For whoever proposes a restart: what this node knows of the relays that the stalled roster does not say.
+HttpResponse sightings(const Call& call) {
+  const NodeView& view = call.view;
+  Json listed = Json::array();
+  if (view.directory) {
+    for (const auto& [id, listing] : view.directory->by_id)
+      listed.push_back({{"id", id}, {"address", to_string(listing.addresses)}});
+  }
+  return json_response({{"epoch", view.epoch},
+                        {"pledged", view.restart.pledged.members()},
+                        {"pledged_since_the_close", view.restart.pledged_since_the_close.members()},
+                        {"directory", std::move(listed)}});
 }
 
 // Any user of the machine, and any web page that one has open, can post here. So the operator signs with a relay's key.
@@ -54,6 +72,7 @@ HttpResponse endorse(const Call& call) {
 void add_restart_routes(Routes& routes) {
   routes.push_back({"GET", "/v1/restarts/index", Audience::kPublic, restart_index});
   routes.push_back({"GET", "/v1/restarts/{first}", Audience::kPublic, restart_proof});
+  routes.push_back({"GET", "/v1/sightings", Audience::kMonitor, sightings});
   routes.push_back({"POST", "/v1/endorsements", Audience::kLocal, endorse});
 }
 

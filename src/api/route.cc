@@ -81,7 +81,7 @@ void throw_missing(const NodeView& view, Epoch epoch, std::string_view what) {
 std::optional<Epoch> Call::skipped_by(Epoch epoch) const {
   const Gaps all = gaps();
   const Gap* gap = all.that_skips(epoch);
-  return gap == nullptr ? std::nullopt : std::optional(gap->proven_under);
+  return gap == nullptr ? std::nullopt : std::optional(gap->record.first_epoch());
 }
 
 void Call::missing(Epoch epoch, std::string_view what) const {

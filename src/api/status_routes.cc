@@ -33,8 +33,9 @@ bool directory_stale(const Call& call) {
 
 // Epoch 0 measures nothing, so it does not count.
 bool last_epoch_incomplete(const Call& call) {
-  if (call.view.epoch <= Epoch{1} || call.view.last_complete >= call.view.epoch - 1) return false;
-  const auto seal = call.sources.archive.load<Seal>(Table::kSeal, call.view.epoch - 1);
+  const Epoch last = call.gaps().back_from(call.view.epoch, 1);
+  if (last == Epoch{0} || call.view.last_complete >= last) return false;
+  const auto seal = call.sources.archive.load<Seal>(Table::kSeal, last);
   return seal && !seal->statement.complete;
 }
 
@@ -77,6 +78,7 @@ Json restart_json(const RestartView& restart) {
           {"pledges_from", restart.floor},
           {"endorsed", record_json(restart.endorsed)},
           {"endorsed_percent", restart.endorsed_percent},
+          {"files", restart.files},
           {"last", record_json(restart.last)}};
 }
 
@@ -111,17 +113,17 @@ std::vector<std::string> troubles(const Call& call) {
   const Seconds overdue =
       awaited ? std::chrono::floor<Seconds>(call.sources.clock.now().wall - awaited->second) : Seconds{};
   if (awaited && overdue >= std::min(genesis.deadline, kMostEpochsOverdue * genesis.epoch_length)) {
-    found.push_back(fmt::format(
-        "epoch {} was due {} s ago, and is not sealed here. {}", awaited->first.value, overdue.count(),
-        !view.waits_because.empty() && view.peers != 0      ? "It waits because " + view.waits_because
-        : view.peers == 0                                   ? "The node has no peers: check its line and firewall"
-        : !view.caught_up && view.newest_heard > view.epoch ? "The node is behind its peers"
-                                                            : "Either too few of the committee are up and voting, or "
-                                                              "this node is cut off from them, or its clock is fast"));
-    if (view.restart.is_stalled && view.newest_heard <= view.epoch && !view.restart.endorsed) {
-      found.back() += fmt::format(". {}", kWhatEndsAStall);
+    found.push_back(
+        fmt::format("epoch {} was due {} s ago, and is not sealed here. {}", awaited->first.value, overdue.count(),
+                    !view.waits_because.empty() && view.peers != 0 ? "It waits because " + view.waits_because
+                    : view.peers == 0                     ? "The node has no peers: check its line and firewall"
+                    : !view.caught_up && view.is_behind() ? "The node is behind its peers"
+                                                          : "Either too few of the committee are up and voting, or "
+                                                            "this node is cut off from them, or its clock is fast"));
+    if (view.log_has_stalled() && !view.restart.endorsed) {
+      found.back() += fmt::format(". {}", what_ends_a_stall(view.restart.lacks_pledges));
     }
-  } else if (view.waits_because.contains("the log is paused")) {
+  } else if (view.is_paused) {
     found.push_back(view.waits_because);
   }
   if (!view.directory_problem.empty()) found.push_back("it keeps the last good directory: " + view.directory_problem);

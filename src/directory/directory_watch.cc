@@ -57,16 +57,16 @@ std::vector<const std::string*> found_in(const Directory& directory, std::span<c
 
 }  // namespace
 
-std::optional<RestartFile> restart_file_beside(const DirectoryFeed& feed, const std::stop_token& stop) try {
-  if (feed.url.empty()) {
-    const std::string file = feed.file.string() + kRestartSuffix;
-    return RestartFile{file, read_file(file, RestartNotice::kLargestBytes)};
+RestartFile restart_file_beside(const DirectoryFeed& feed, const std::stop_token& stop) {
+  const Url url = feed.url.empty() ? Url() : with_suffix(feed.url, kRestartSuffix);
+  RestartFile file{url.empty() ? feed.file.string() + kRestartSuffix : url.shown()};
+  try {
+    file.text = url.empty() ? read_file(file.name, RestartNotice::kLargestBytes)
+                            : download_start(Egress::of_environment({url}), url, RestartNotice::kLargestBytes, 0, stop);
+  } catch (const std::exception& cause) {
+    file.failure = cause.what();
   }
-  const Url url = with_suffix(feed.url, kRestartSuffix);
-  return RestartFile{url.shown(),
-                     download_start(Egress::of_environment({url}), url, RestartNotice::kLargestBytes, 0, stop)};
-} catch (const std::exception&) {
-  return std::nullopt;  // Usually there is none. A site that is down shows in the directory's own problem.
+  return file;
 }
 
 DirectoryWatch::DirectoryWatch(DirectoryFeed feed, Now now, const std::stop_token& stop)

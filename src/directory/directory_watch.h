@@ -28,10 +28,11 @@ struct DirectoryFeed {
 struct RestartFile {
   std::string name;
   std::string text;
+  std::string failure;  // Why there is no text. Usually there is no such file.
 
   bool operator==(const RestartFile&) const = default;
 };
-std::optional<RestartFile> restart_file_beside(const DirectoryFeed& feed, const std::stop_token& stop);
+RestartFile restart_file_beside(const DirectoryFeed& feed, const std::stop_token& stop);
 
 class DirectoryWatch {
  public:

@@ -78,18 +78,22 @@ std::string RestartNotice::text() const {
   return text;
 }
 
+std::size_t maintainers_behind(const RestartRecord& record, std::span<const RestartNotice> notices,
+                               std::span<const std::optional<PublicKey>> maintainers) {
+  return std::ranges::count_if(maintainers, [&](const std::optional<PublicKey>& key) {
+    return key && std::ranges::any_of(notices, [&](const RestartNotice& notice) {
+             return notice.record() == record && notice.is_signed_by(*key);
+           });
+  });
+}
+
 std::optional<RestartRecord> signed_by_most(std::span<const RestartNotice> notices,
                                             std::span<const std::optional<PublicKey>> maintainers, Epoch stalled) {
   std::optional<RestartRecord> newest;
   for (const RestartNotice& each : notices) {
     const RestartRecord& record = each.record();
     if (record.stalled_epoch() != stalled || (newest && newest->first_epoch() >= record.first_epoch())) continue;
-    const std::size_t signers = std::ranges::count_if(maintainers, [&](const std::optional<PublicKey>& key) {
-      return key && std::ranges::any_of(notices, [&](const RestartNotice& other) {
-               return other.record() == record && other.is_signed_by(*key);
-             });
-    });
-    if (signers >= majority_of(maintainers.size())) newest = record;
+    if (maintainers_behind(record, notices, maintainers) >= majority_of(maintainers.size())) newest = record;
   }
   return newest;
 }

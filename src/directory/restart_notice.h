@@ -36,8 +36,12 @@ class RestartNotice {
   std::map<PublicKey, Signature> signatures_;
 };
 
-// The newest record for that stall that most of `maintainers` have signed, in any of the notices. A maintainer whose
-// directory is not signed has no key, and signs nothing.
+// How many of `maintainers` have signed the record, in any of the notices. A maintainer whose directory is not signed
+// has no key, and signs nothing.
+std::size_t maintainers_behind(const RestartRecord& record, std::span<const RestartNotice> notices,
+                               std::span<const std::optional<PublicKey>> maintainers);
+
+// The newest record for that stall that most of them have signed.
 std::optional<RestartRecord> signed_by_most(std::span<const RestartNotice> notices,
                                             std::span<const std::optional<PublicKey>> maintainers, Epoch stalled);
 

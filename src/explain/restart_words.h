@@ -7,8 +7,13 @@ namespace driftway {
 
 inline constexpr std::uint32_t kAmplePledgesPercent = 80;
 
-inline constexpr const char* kWhatEndsAStall =
-    "If too many relays are gone for good, the maintainers can end that with `driftway-audit restart`";
+// A restart takes as many regulars as the pledges do.
+inline const char* what_ends_a_stall(bool lacks_pledges) {
+  return lacks_pledges
+             ? "If the others have endorsed a restart that did not come about, the maintainers can end that with "
+               "`driftway-audit restart`. If they are gone for good, it takes a new launch"
+             : "If too many seats are gone for good, the maintainers can end that with `driftway-audit restart`";
+}
 
 inline std::string few_pledges_words(std::uint32_t percent) {
   return fmt::format(

@@ -1,5 +1,7 @@
 #include "log/gaps.h"
 
+#include <ranges>
+
 namespace driftway {
 
 Gaps Gaps::read(Reader& reader) {
@@ -26,10 +28,17 @@ const Gap* Gaps::that_skips(Epoch epoch) const {
   return gap == all.end() ? nullptr : &*gap;
 }
 
-bool Gaps::may_be_orphan(Epoch epoch) const {
-  const Gap* gap = that_skips(epoch);
-  return gap != nullptr &&
-         (epoch == gap->record.base + 1 || std::ranges::count(gap->record.attempts, epoch, &Attempt::first_epoch) != 0);
+bool Gaps::may_be_orphan(Epoch epoch) const { return std::ranges::binary_search(possible_orphans(), epoch); }
+
+// Each attempt has replaced the committee of one epoch.
+std::vector<Epoch> Gaps::possible_orphans() const {
+  std::vector<Epoch> stalled;
+  for (const Gap& gap : all) {
+    for (Epoch epoch = gap.record.base + 1; const Attempt& attempt : gap.record.attempts) {
+      stalled.push_back(std::exchange(epoch, attempt.first_epoch));
+    }
+  }
+  return stalled;
 }
 
 Epoch Gaps::before(Epoch epoch) const {
@@ -43,8 +52,19 @@ Epoch Gaps::after(Epoch epoch) const {
 }
 
 Epoch Gaps::back_from(Epoch epoch, std::uint32_t steps) const {
-  for (; steps > 0 && epoch != Epoch{0}; --steps) epoch = before(epoch);
-  return epoch;
+  for (const Gap& gap : std::views::reverse(all)) {
+    if (gap.record.base >= epoch) continue;
+    const std::uint32_t to_the_gap = epoch.value - std::min(epoch, gap.record.first_epoch()).value;
+    if (steps <= to_the_gap) break;
+    steps -= to_the_gap + 1;
+    epoch = gap.record.base;
+  }
+  return epoch - std::min(steps, epoch.value);
+}
+
+std::optional<Epoch> Gaps::opened_by(Epoch epoch) const {
+  if (epoch == Epoch{0} || that_skips(epoch - 1) != nullptr) return std::nullopt;
+  return epoch - 1;
 }
 
 }  // namespace driftway

@@ -27,13 +27,17 @@ struct Gaps {
   void add(const RestartRecord& valid);  // It begins after `newest_start`.
   Epoch newest_start() const { return all.empty() ? Epoch{} : all.back().record.first_epoch(); }
 
-  const Gap* that_skips(Epoch epoch) const;  // Null if the epoch is in the line, or still to come.
-  bool may_be_orphan(Epoch epoch) const;     // It is skipped, but may have been sealed.
+  const Gap* that_skips(Epoch epoch) const;     // Null if the epoch is in the line, or still to come.
+  bool may_be_orphan(Epoch epoch) const;        // It is skipped, but may have been sealed.
+  std::vector<Epoch> possible_orphans() const;  // All of those, ascending.
 
   // In the line. Nothing is before epoch 0.
   Epoch before(Epoch epoch) const;
   Epoch after(Epoch epoch) const;
   Epoch back_from(Epoch epoch, std::uint32_t steps) const;  // It stops at epoch 0.
+
+  // The epoch whose seal opened this one. None opened epoch 0, or a record's first.
+  std::optional<Epoch> opened_by(Epoch epoch) const;
 };
 
 }  // namespace driftway

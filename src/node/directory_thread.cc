@@ -34,9 +34,10 @@ void DirectoryThread::follow(Shared& shared, const DirectoryFeed& feed, const st
     if (!shared.wants_restart_file || !feed.trust.signer || now < look_at) return;
     if (!feed.url.empty()) look_at = now + feed.between_downloads;
     lock.unlock();
-    std::optional<RestartFile> found = restart_file_beside(feed, stop);
+    RestartFile found = restart_file_beside(feed, stop);
     lock.lock();
-    if (found) shared.restart_file = std::move(found);
+    const bool had_one = shared.restart_file && shared.restart_file->failure.empty();
+    if (found.failure.empty() || !had_one) shared.restart_file = std::move(found);
   };
   // Whatever fails here, even for lack of memory, is one maintainer's problem. The node goes on with the last copy.
   Reading last;

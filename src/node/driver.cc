@@ -259,8 +259,7 @@ void Driver::check_restart() {
   restart_trigger_.see(*seen, environment_.clock->now());
   const bool is_stalled = restart_trigger_.is_stalled(seen->epoch);
   if (is_stalled != seen->restart.is_stalled) publish_view();
-  const auto record =
-      restart_trigger_.due(*seen, followed_directory_.restart_files(is_stalled && seen->enrolled_relays != 0));
+  const auto record = restart_trigger_.due(*seen, followed_directory_.restart_files(is_stalled));
   if (record) restart_trigger_.on_answer(*record, step(Endorse{*record}).value());
 }
 
@@ -277,6 +276,7 @@ void Driver::check_former_port() {
 Driver::Snapshot Driver::take_snapshot() const {
   auto view = std::make_shared<NodeView>(protocol_->view());
   view->restart.is_stalled = restart_trigger_.is_stalled(view->epoch);
+  if (view->restart.is_stalled) view->restart.files = restart_trigger_.findings();
   view->probe_warning = probes_->warning();
   if (!directory_.most_are_sound) view->directory_problem = directory_.problem;
   if (const auto& edition = directory_.edition) view->directory_dates = {edition->published_at, edition->valid_until};

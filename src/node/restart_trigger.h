@@ -24,9 +24,12 @@ class RestartTrigger {
   // What the node should now endorse. `files` are those beside the maintainers' directories.
   std::optional<RestartRecord> due(const NodeView& view, std::span<const RestartFile> files);
   void on_answer(const RestartRecord& record, const Admission& answer);
+  const std::vector<std::string>& findings() const { return findings_; }  // A line on each of those files.
 
  private:
-  void warn_once(std::string warning);
+  void read(std::span<const RestartFile> files);
+  std::string words_on(const RestartNotice& notice) const;
+  void warn_once(const std::string& source, std::string warning);
 
   std::shared_ptr<const Network> network_;
   std::vector<std::optional<PublicKey>> maintainers_;
@@ -36,7 +39,8 @@ class RestartTrigger {
   bool has_few_pledges_ = false;
   std::vector<RestartFile> files_;
   std::vector<RestartNotice> notices_;  // Of those.
-  std::set<std::string> warnings_;      // In this epoch.
+  std::vector<std::string> findings_;
+  std::map<std::string, std::set<std::string>> warnings_;  // In this epoch, by the file that they are about.
 };
 
 }  // namespace driftway

@@ -230,9 +230,9 @@ void Node::advance() {
 void Node::repair() {
   const Timeouts& timeouts = outbox_.timeouts;
   if (!closed_at_ && open_->progress().stage != Stage::kOpen) closed_at_ = outbox_.now.steady;
-  const bool is_stalled =
-      closed_at_ && outbox_.due(*closed_at_ + std::min(timeouts.epoch, 2 * timeouts.long_overdue)) &&
-      has_passed_checkpoint(local_) && (local_.caught_up_at || peers_.newest_heard() <= context_->epoch());
+  const bool is_stalled = closed_at_ &&
+                          outbox_.due(*closed_at_ + std::min(timeouts.epoch, 2 * timeouts.long_overdue)) &&
+                          has_passed_checkpoint(local_) && (local_.caught_up_at || !peers_.are_ahead());
   if (is_stalled && outbox_.due(asked_at_ + timeouts.epoch)) {
     asked_at_ = outbox_.now.steady;
     retention_.forget_answers();
@@ -261,6 +261,8 @@ NodeView Node::view() const {
                 .explain_again = local_.explain_again};
   if (open_) open_->describe(view);
   tables_.describe(view);
+  view.directory = local_.directory;
+  view.restart.unsought_orphans = retention_.unsought_orphans();
   if (const std::size_t epochs = retention_.to_hand_over().size(); epochs != 0) {
     for (auto& [key, reason] : view.leaving) {
       if (reason.empty()) reason = fmt::format("too few other nodes have said that they hold {} of its epochs", epochs);

@@ -14,7 +14,8 @@ void check_resumption(const Network& network, const Archive& archive) {
   require(state && Reader(*state).get<Epoch>() == open, "it lacks the state of its open epoch");
   if (open == Epoch{0}) {
     require(*state == encode(first_state(network.genesis)), "its first state is not that of the genesis");
-  } else if (const auto seal = archive.load<Seal>(Table::kSeal, open - 1)) {
+  } else if (const auto seal =
+                 gaps.opened_by(open).and_then([&](Epoch last) { return archive.load<Seal>(Table::kSeal, last); })) {
     const Digest hash =
         State::has_old_form(*state) ? hash_bytes(State::kDomain, *state) : StateIndex::of(*state).hash();
     require(hash == seal->statement.next_state, "its state is not the sealed one");

@@ -6,6 +6,7 @@
 #include "client/table_update.h"
 #include "log/archive.h"
 #include "log/restart.h"
+#include "roster/directory.h"
 
 namespace driftway {
 
@@ -16,6 +17,11 @@ struct DirectoryDates {
   WallTime valid_until;
 };
 
+// A record continues a seal, so epoch 0 can have none.
+inline bool allows_restart(RuleVersion rules, Epoch stalled) {
+  return rules >= kFirstRulesWithAttendance && stalled != Epoch{0};
+}
+
 // See epoch/promises.h. The shares are of the regulars, of whom it takes 60%. All is empty before version 5.
 struct RestartView {
   std::uint32_t pledged_percent = 0;                  // For the open epoch, so far.
@@ -23,9 +29,13 @@ struct RestartView {
   bool lacks_pledges = false;                         // Past the close.
   Epoch floor;                                        // The node pledges for no epoch before this.
   std::optional<RestartRecord> endorsed;              // While that can still become valid here.
-  std::uint32_t endorsed_percent = 0;
-  bool is_stalled = false;            // From the driver: the open epoch is long overdue.
-  std::optional<RestartRecord> last;  // That is valid.
+  std::uint32_t endorsed_percent = 0;                 // Of that, or of a record that the node only passes on.
+  bool is_stalled = false;                            // From the driver: the open epoch is long overdue.
+  std::optional<RestartRecord> last;                  // That is valid.
+  std::vector<std::string> files;  // From the driver: what it makes of each maintainer's, in a stall.
+  Bitmap pledged;                  // Places in the electorate.
+  Bitmap pledged_since_the_close;
+  std::vector<Epoch> unsought_orphans;  // That may exist, and for which this run has yet to ask its peers.
 };
 
 struct NodeView {
@@ -43,6 +53,8 @@ struct NodeView {
   bool voting = false;                       // With all of its seats.
   std::string abstains_because;              // With at least one seat.
   std::string waits_because;                 // What keeps a closed epoch from being decided, if the node can tell.
+  bool is_paused = false;                    // That is lost tickets, which no waiting mends.
+  bool peers_have_it_open = false;           // Most of its neighbours.
   std::map<PublicKey, std::string> leaving;  // Why each leaving relay is still needed. Empty once it is not.
   std::string incomplete_because;            // Of the last epoch. Empty after a restart.
   // By id, the hosted relays whose keys another node runs: the last epoch in which that node signed.
@@ -65,7 +77,11 @@ struct NodeView {
   // The newest table, if this run has taken it on its seal. The node may have yet to judge its epoch.
   std::shared_ptr<const client::SealedTable> table;
   SteadyTime table_taken_at;
+  std::shared_ptr<const Directory> directory;
 
+  bool is_behind() const { return newest_heard > epoch; }
+  // Rather than only this node, by its line, its clock or its lag.
+  bool log_has_stalled() const { return restart.is_stalled && peers != 0 && !is_behind() && !peers_have_it_open; }
   std::optional<Epoch> newest_table() const { return table ? table->epoch() : last_complete; }
 };
 

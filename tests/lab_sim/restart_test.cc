@@ -1,6 +1,7 @@
 // A stalled log goes on under a new committee. trial_test.cc has the same under drawn faults.
 #include "log/replay.h"
 #include "log/restarting.h"
+#include "protocol/epoch/held_tickets.h"
 #include "roster/absence.h"
 #include "tests/lab_sim/scene.h"
 
@@ -568,6 +569,187 @@ TEST(Restart, OfALargeNetworkSeats256) {
   returned.start();
   EXPECT_TRUE(scene.simulation.run_until([&] { return returned.head().epoch == scene.open_epoch(); }, Seconds{60}));
   EXPECT_GT(returned.disk.get({Table::kRestart, record.first_epoch()}).value().size(), kPageBytes);
+}
+
+// The overlay's draws then hardly ever join two regulars. If those have no address family in common, or take no links,
+// only the newcomers can.
+TEST(Restart, GathersEndorsementsAmongManyNewcomers) {
+  enum class Regulars : std::uint8_t { kUsual, kOfTwoFamilies };
+  for (const Regulars regulars : {Regulars::kUsual, Regulars::kOfTwoFamilies}) {
+    Shape shape = ten_nodes();
+    shape.newcomer_nodes = 20;
+    shape.newcomer_relays = shape.most_changes = 400;
+    if (regulars == Regulars::kOfTwoFamilies) shape.families = {kIpv4, kIpv6};
+    Scene scene(shape);
+    scene.run_epochs(3);
+    ASSERT_EQ(scene.state().roster.size(), 410);
+    for (Machine* member : nodes_where(scene, true)) scene.faults.kill(*member, kUntilHealed);
+    scene.run_to_close(Seconds{200});
+    std::vector<Machine*> asked = scene.restarter.nodes_on(0);
+    if (regulars == Regulars::kUsual) asked.resize(6);
+    scene.restarter.publish(scene.restarter.propose().value(), asked);
+    EXPECT_TRUE(
+        scene.simulation.run_until([&] { return scene.node(29).view().restart.last.has_value(); }, Seconds{120}));
+  }
+}
+
+TEST_F(CutOffCommittee, ANodeWithoutAVoicePassesEndorsementsOnAndSignsNone) {
+  Machine& renewed = *others.front();
+  scene.faults.lose_disk(renewed, Loss::kEmptied, {});
+  scene.simulation.run_for(Seconds{60});
+  scene.restarter.publish(scene.restarter.propose().value(), others);
+  scene.simulation.run_for(Seconds{100});
+  EXPECT_EQ(renewed.view().restart.endorsed_percent, 50);
+  EXPECT_EQ(renewed.view().restart.floor, Epoch{0});
+}
+
+TEST(Restart, IsFollowedAtAnyTimeBeforeAnHourlyClose) {
+  for (const Seconds before_close : {Seconds{148}, Seconds{30}, Seconds{10}}) {
+    Shape shape = ten_nodes();
+    shape.epoch_length = std::chrono::hours{1};
+    Scene scene(shape);
+    scene.run_epochs(2);
+    scene.run_to_close(Seconds{-2});
+    const std::vector<Machine*> members = nodes_where(scene, true);
+    cut_off(scene, members);
+    scene.simulation.run_for(Seconds{30});
+    scene.restarter.publish(scene.restarter.propose().value(), scene.restarter.nodes_on(0));
+    scene.simulation.run_for(scene.record({3}).closes_at() - before_close - scene.simulation.timeline.now());
+    ASSERT_EQ(members.front()->head().epoch, Epoch{3});
+    scene.faults.heal();
+    scene.simulation.run_for(Seconds{60});
+    for (const Machine* member : members) EXPECT_GE(member->head().epoch, Epoch{6}) << before_close.count();
+  }
+}
+
+TEST(Restart, MarksABaseThatWasSealedLate) {
+  Shape shape = ten_nodes();
+  shape.deadline = Seconds{20};
+  Scene scene(shape);
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-1});
+  const std::vector<Machine*> members = nodes_where(scene, true);
+  for (Machine* member : members) scene.faults.pause(*member, Seconds{30});
+  scene.simulation.run_for(Seconds{60});
+  ASSERT_EQ(scene.open_epoch(), Epoch{2});
+  for (Machine* member : members) scene.faults.kill(*member, kUntilHealed);
+  scene.run_to_close(Seconds{30});
+  EXPECT_TRUE(scene.record(scene.restarter.restart().first_epoch()).block->header.previous_was_late);
+}
+
+// It has never seen the state of the base, whose ticket it needs in the record's first epoch.
+TEST(Restart, HasThePledgeOfANodeThatSkippedToTheOrphan) {
+  Shape shape = ten_nodes();
+  shape.term_epochs = 12;
+  shape.recent_epochs = 2;
+  Scene scene(shape);
+  scene.run_epochs(2);
+  Machine& skipper = *nodes_where(scene, false).front();
+  skipper.kill();
+  scene.run_epochs(4);
+  scene.run_to_close(Seconds{-2});
+  std::vector<Machine*> old_side = nodes_where(scene, true);
+  old_side.push_back(&skipper);
+  cut_off(scene, old_side);
+  scene.simulation.run_for(Seconds{30});
+  skipper.start();
+  scene.simulation.run_for(Seconds{60});
+  ASSERT_THAT(scene.simulation.timeline.trace(SIZE_MAX), HasSubstr("skipped from epoch 2 to 6"));
+  const std::vector<NamedTicket> named = load_lately_named(skipper.disk);
+  EXPECT_EQ(std::ranges::count(named, Epoch{5}, &NamedTicket::state), 1);
+}
+
+// One that joins later, and one that was away, have gone past it unseen. Its committee may be known only from the
+// handover that the line does not need.
+TEST(Restart, LeavesAnOrphanThatEveryNodeLearnsOfHoweverLate) {
+  for (const std::uint32_t orphan : {2, 3}) {
+    Scene scene({.honest_nodes = 14, .honest_relays = 14, .followers = 1, .seats = 4, .recent_epochs = 2});
+    scene.run_epochs(1);
+    Machine& absent = scene.node(14);
+    absent.kill();
+    scene.run_epochs(orphan - 1);
+    scene.run_to_close(Seconds{-2});
+    cut_off(scene, nodes_where(scene, true));
+    scene.simulation.run_for(Seconds{30});
+    scene.restarter.restart();
+    scene.faults.heal();
+    scene.run_epochs(4);
+    Machine& joiner = scene.simulation.add_machine(scene.simulation.population.empty_node());
+    for (Machine* node : {&absent, &joiner}) node->start();
+    ASSERT_TRUE(scene.simulation.run_until([&] { return joiner.view().restart.last.has_value(); }, Seconds{60}));
+    EXPECT_THAT(joiner.view().restart.unsought_orphans, testing::ElementsAre(Epoch{orphan}));
+    scene.run_epochs(2);
+    for (const Machine* node : {&absent, &joiner}) {
+      EXPECT_TRUE(node->disk.has(Table::kSeal, {orphan})) << orphan;
+      EXPECT_THAT(node->view().restart.unsought_orphans, testing::IsEmpty());
+    }
+  }
+}
+
+// A follower and an archive take a record that nobody else sees. The others go on from its orphan, which ends a term.
+TEST(Restart, ThatIsPassedOverCostsANodeNoHandoverAndAnArchiveNoVerdict) {
+  Shape shape{.honest_nodes = 9, .honest_relays = 9, .colluding_nodes = 1, .colluding_relays = 1, .followers = 1};
+  shape.epoch_length = Seconds{240};
+  Scene scene(shape);
+  Machine& archive = scene.node(10);
+  archive.installation.settings.archive = true;
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-2});
+  std::vector<Machine*> endorsers = nodes_where(scene, false);
+  endorsers.resize(5);
+  cut_off(scene, nodes_where(scene, true));
+  scene.restarter.publish(scene.restarter.propose().value(), endorsers);
+  scene.simulation.run_for(Seconds{60});
+  const PromiseWatch::Endorsed withheld = scene.simulation.promises.records().begin()->second;
+  cut_off(scene, {&archive});
+  scene.simulation.run_for(Seconds{60});
+  ASSERT_EQ(scene.restarter.restart().base, Epoch{2});
+
+  scene.adversary.show_restart(withheld);
+  const std::vector<Machine*> rest = scene.restarter.nodes_on(0);
+  for (Machine* node : rest) node->kill();
+  scene.faults.kill(scene.node(9), Seconds{1});
+  ASSERT_TRUE(scene.simulation.run_until([&] { return archive.head().epoch == Epoch{6}; }, Seconds{60}));
+  scene.simulation.run_for(Seconds{300});
+  for (Machine* node : rest) node->start();
+  scene.heal_and_recover();
+  EXPECT_TRUE(archive.disk.has(Table::kCommittee, {3}));
+  EXPECT_TRUE(archive.disk.has(Table::kVerdict, {2}));
+}
+
+TEST(Restart, IsNotAdvisedWhereNoneIsPossible) {
+  for (const int version : {4, 5}) {
+    for (const std::uint32_t epoch : {0, 1}) {
+      Scene scene(on_version(version, ten_nodes()));
+      scene.run_epochs(epoch);
+      scene.simulation.run_for(Seconds{5});
+      const std::vector<Machine*> members = nodes_where(scene, true);
+      for (const int lost : {0, 1}) scene.faults.lose_disk(*members.at(lost), Loss::kEmptied, {});
+      scene.run_to_close(Seconds{120});
+      const NodeView view = members.front()->view();
+      const bool is_possible = version == 5 && epoch != 0;
+      EXPECT_THAT(view.waits_because, HasSubstr(is_possible ? "until a restart" : "it takes a new launch"));
+      EXPECT_EQ(view.abstains_because.contains("restart"), is_possible);
+    }
+  }
+}
+
+TEST(Restart, CouldGoBackToThePledgeOfARelayThatHasJustLeft) {
+  Scene scene(ten_nodes());
+  scene.run_epochs(1);
+  Machine& leaver = *nodes_where(scene, false).front();
+  HostedRelay& relay = leaver.installation.settings.relays.front();
+  relay.leaving = true;
+  leaver.restart();
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-2});
+  ASSERT_EQ(scene.state().participation.value().departed.size(), 1);
+  std::vector<Machine*> old_side = nodes_where(scene, true);
+  old_side.push_back(&leaver);
+  cut_off(scene, old_side);
+  scene.simulation.run_for(Seconds{30});
+  ASSERT_EQ(leaver.head().epoch, Epoch{3});
+  EXPECT_THAT(leaver.view().leaving.at(relay.key.public_key()), HasSubstr("a restart could go back"));
 }
 
 }  // namespace

@@ -26,6 +26,11 @@ TEST_P(Seed, IsRestartedByOneCommand) {
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 
+TEST(Trial, ARosterOfNewcomersIsRestartedByOneCommand) {
+  const TrialResult result = run_restart_trial(2, {.has_newcomers = true});
+  EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
+}
+
 INSTANTIATE_TEST_SUITE_P(Fixed, Seed, testing::Range(1, 13), testing::PrintToStringParamName());
 
 TEST(Trial, ASeedReplaysExactly) {

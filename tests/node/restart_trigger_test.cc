@@ -1,6 +1,6 @@
 #include "node/restart_trigger.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "tests/roster/founders.h"
 
@@ -70,6 +70,31 @@ TEST_F(RestartTriggerTest, AStallAloneEndorsesNothing) {
   files = {{"directory.csv.restart", RestartNotice(network->id, record).text()}};
   for (int hour = 0; hour < 100; ++hour) EXPECT_EQ(due_after(minutes{60}), std::nullopt);
   EXPECT_TRUE(trigger.is_stalled(view.epoch));
+}
+
+TEST_F(RestartTriggerTest, EachFileThatIsPassedOverSaysWhy) {
+  const auto text_of = [&](const RestartRecord& asked, std::uint32_t signer) {
+    RestartNotice notice(network->id, asked);
+    notice.sign(key_of(signer));
+    return notice.text();
+  };
+  files = {{"by-a-stranger", text_of(record, 1)},
+           {"old", text_of({{600}, {}, {{{624}}}}, 0)},
+           {"page", "<html>"},
+           {"hidden", "", "hidden answered 403"}};
+  due_after(minutes{60});
+  EXPECT_EQ(due_after(minutes{10}), std::nullopt);
+  using ::testing::ContainsRegex;
+  EXPECT_THAT(trigger.findings(),
+              ::testing::ElementsAre(ContainsRegex("^by-a-stranger .* 0 of this node's 1 .* not in `directory_key`"),
+                                     ContainsRegex("^old is for a stall in epoch 601"),
+                                     ContainsRegex("^page is no record"), ContainsRegex("answered 403")));
+}
+
+TEST_F(RestartTriggerTest, EpochZeroNeverCountsAsStalled) {
+  view.epoch = {0};
+  for (int hour = 0; hour < 3; ++hour) due_after(minutes{60});
+  EXPECT_FALSE(trigger.is_stalled(view.epoch));
 }
 
 }  // namespace

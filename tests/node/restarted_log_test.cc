@@ -45,8 +45,10 @@ class RestartedLog : public ::testing::Test {
 
   ApiSources sources() {
     const auto view = [this] {
-      return std::make_shared<const NodeView>(
-          NodeView{.epoch = chain.context->epoch(), .last_complete = chain.context->epoch() - 1, .caught_up = true});
+      return std::make_shared<const NodeView>(NodeView{.epoch = chain.context->epoch(),
+                                                       .last_complete = chain.context->epoch() - 1,
+                                                       .caught_up = true,
+                                                       .restart = {.unsought_orphans = unsought_orphans}});
     };
     return {.network = chain.network,
             .archive = chain.archive,
@@ -63,6 +65,7 @@ class RestartedLog : public ::testing::Test {
 
   Chain chain{genesis_with_terms_of_three()};
   SystemClock clock;
+  std::vector<Epoch> unsought_orphans;
   std::shared_ptr<history::Index> index = std::make_shared<history::Index>();
   Api api{sources(), Audience::kLocal};
   Bytes orphans_report;
@@ -155,6 +158,46 @@ TEST_F(RestartedLog, TheHistoryPassesOverTheGapsAndForgetsAnOrphanThatItHeld) {
   EXPECT_EQ(json("history/changes.json?to=12")["first_epoch"], 7);
   EXPECT_THAT(*get("history/relay.csv?relay=" + chain.context->state.roster[0].id()).body,
               HasSubstr("\n3,5,,,,,,skipped,"));
+}
+
+TEST_F(RestartedLog, ANodeThatDoesNotKnowAReportsFateStatesNone) {
+  unsought_orphans = {{8}};
+  EXPECT_THAT(fate_of(skipped_report).dump(), HasSubstr("has yet to ask its peers"));
+  for (const Table table : {Table::kSeal, Table::kBlock}) chain.archive.values.erase({table, {3}});
+  EXPECT_THAT(fate_of(orphans_report).dump(), HasSubstr("does not keep the block"));
+}
+
+TEST_F(RestartedLog, HandoversAreServedWithoutTheOneThatLeadsOnlyToAnOrphan) {
+  chain.archive.values.erase({Table::kCommittee, {3}});
+  EXPECT_EQ(decode<std::vector<Handover>>(bytes_of(*get("handovers").body)).size(), 1);
+  chain.archive.values.erase({Table::kCommittee, {15}});
+  EXPECT_EQ(get("handovers?from=6").status, HttpStatus::kNotFound);
+}
+
+TEST_F(RestartedLog, ThePageOfHandoversIsFullThoughRestartsHaveSkippedTerms) {
+  while (chain.context->epoch() < Epoch{12 + 3 * (kHandoversAPage - 1)}) chain.close();
+  const auto page = decode<std::vector<Handover>>(bytes_of(*get("handovers").body));
+  EXPECT_EQ(page.size(), kHandoversAPage);
+  EXPECT_EQ(page.front().seal.statement.epoch, Epoch{2});
+}
+
+TEST_F(RestartedLog, ABaseIsMarkedLateByTheRecordsFirstBlockAndAnOrphanNever) {
+  auto first = chain.archive.load<Decision>(Table::kDecision, {12}).value();
+  first.header.previous_was_late = true;
+  chain.archive.values[{Table::kDecision, {12}}] = encode(first);
+  EXPECT_EQ(json("epochs/7")["late"], true);
+  EXPECT_EQ(json("epochs/2")["late"], false);
+  EXPECT_EQ(json("epochs/3")["late"], nullptr);
+}
+
+// As when the node learnt of the first record only as an attempt in a later one.
+TEST_F(RestartedLog, AGapIsNamedAlikeWhicheverProofTheNodeHas) {
+  Gaps gaps = Gaps::of(chain.archive);
+  gaps.all.front().proven_under = {9};
+  chain.archive.values[{Table::kRestart, {}}] = encode(gaps);
+  chain.archive.values[{Table::kRestart, {9}}] = chain.archive.values.extract({Table::kRestart, {6}}).mapped();
+  EXPECT_EQ(json("epochs/4")["skipped_by"], 6);
+  EXPECT_EQ(get("restarts/6").status, HttpStatus::kOk);
 }
 
 }  // namespace

@@ -22,7 +22,11 @@ std::vector<std::string> words_on_restarts(const Json& restart, const Json& open
     words.push_back(fmt::format(
         "this node endorsed a restart that has not come about, so it reports but does not pledge until epoch {}",
         restart.at("pledges_from").dump()));
+  } else if (restart.at("endorsed_percent") != 0) {
+    words.push_back(fmt::format("so far {}% of the relays have endorsed a restart, and it takes {}%",
+                                restart.at("endorsed_percent").dump(), kQuorumPercent));
   }
+  for (const Json& file : restart.value("files", Json::array())) words.push_back(file.get<std::string>());
   return words;
 }
 

@@ -48,6 +48,12 @@ struct LocalState {
   std::pair<Epoch, Explain> explain_again;  // Of the last complete epoch that this run judged.
   std::size_t replaced_disks = 0;  // The keys whose tickets the last block gave to new stores, if this run sealed it.
 
+  // Of the epoch whose seal opened `open`. Empty if none did, or if the node has skipped that one.
+  template <typename Value>
+  std::optional<Value> load_last(Table of, Epoch open) const {
+    return gaps.opened_by(open).and_then([&](Epoch last) { return archive.load<Value>(of, last); });
+  }
+
   bool serves_table_of(Epoch epoch) const { return table && table->epoch() == epoch; }
   Epoch floor() const { return last_endorsed ? last_endorsed->first_epoch() : Epoch{}; }
   bool may_vote_for(const PublicKey& key) const { return std::ranges::binary_search(head.hosted.value(), key); }

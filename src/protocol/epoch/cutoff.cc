@@ -20,31 +20,32 @@ std::uint64_t reading_of(SteadyTime time) { return time.time_since_epoch().count
 Milliseconds longest_length(const Context& context) { return 3 * Milliseconds(context.genesis().epoch_length) / 2; }
 
 // A node that has skipped ahead lacks the last header, and takes the longest that an epoch can be.
-Milliseconds planned_length(const Context& context, const Archive& archive) {
-  const auto previous = archive.load<Decision>(Table::kDecision, context.epoch() - 1);
+Milliseconds planned_length(const Context& context, const LocalState& local) {
+  const auto previous = local.load_last<Decision>(Table::kDecision, context.epoch());
   return previous ? previous->header.next_close - previous->header.cutoff : longest_length(context);
 }
 
 // If so, the clocks that set this close agreed with those that set the last.
-bool last_epoch_was_punctual(const Context& context, const Archive& archive) {
-  const auto previous = archive.load<Decision>(Table::kDecision, context.epoch() - 1);
+bool last_epoch_was_punctual(const Context& context, const LocalState& local) {
+  const auto previous = local.load_last<Decision>(Table::kDecision, context.epoch());
   return previous && previous->header.next_close - previous->header.closed_at == context.genesis().epoch_length;
 }
 
 }  // namespace
 
 Cutoff::Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const Peers& peers, const Pool& pool,
-               const Archive& archive)
+               const LocalState& local)
     : context_(context),
       roles_(roles),
       outbox_(outbox),
       peers_(peers),
       pool_(pool),
       opened_at_(outbox.now.steady),
-      latest_close_(opened_at_ + planned_length(context, archive)),
-      follows_a_punctual_epoch_(last_epoch_was_punctual(context, archive)),
-      last_sealed_at_(archive.load<WallTime>(Table::kSealedAt, context.epoch() - 1)) {
-  const auto timed = archive.get(kTimedClose).transform([](const Bytes& bytes) { return decode<TimedClose>(bytes); });
+      latest_close_(opened_at_ + planned_length(context, local)),
+      follows_a_punctual_epoch_(last_epoch_was_punctual(context, local)),
+      last_sealed_at_(local.load_last<WallTime>(Table::kSealedAt, context.epoch())) {
+  const auto timed =
+      local.archive.get(kTimedClose).transform([](const Bytes& bytes) { return decode<TimedClose>(bytes); });
   if (timed && timed->epoch == context.epoch() && timed->opened_at_ms <= reading_of(opened_at_) &&
       reading_of(opened_at_) < timed->closes_at_ms) {
     earliest_close_ = SteadyTime{Milliseconds(timed->closes_at_ms)};

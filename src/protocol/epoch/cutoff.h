@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/common/local_state.h"
 #include "protocol/common/pool.h"
 #include "protocol/peers/peers.h"
 
@@ -19,7 +20,7 @@ namespace driftway {
 class Cutoff {
  public:
   Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const Peers& peers, const Pool& pool,
-         const Archive& archive);
+         const LocalState& local);
 
   void advance();
   void on_sleep();  // The steady clock stood still.

@@ -3,6 +3,11 @@
 #include <ranges>
 
 namespace driftway {
+namespace {
+
+constexpr int kRequestsToKeepPartners = 4;  // At the least.
+
+}  // namespace
 
 void EndorsementExchange::add(std::uint32_t place, const Signature& signature) {
   endorsers_.add(place);
@@ -32,12 +37,45 @@ void EndorsementExchange::on_message(LinkId link, const Endorsements& theirs) {
   send(link, endorsers_ - theirs.held, theirs.replies_left > 1 ? 1 : 0);
 }
 
+// Of eight, all are dead for one node in 1,500 when 40% are. The next draw mends that.
+void EndorsementExchange::draw_partners() {
+  Bitmap electors = context_.electorate.current;
+  std::vector<std::uint32_t> relays = (electors |= context_.electorate.former).members();
+  outbox_.random.shuffle(relays);
+  std::set<Contact> contacts;
+  for (const std::uint32_t relay : relays) {
+    if (contacts.size() == kNeighbours) break;
+    if (relay >= context_.state.roster.size()) continue;  // It has left, and dials the others.
+    Contact contact = peers_.overlay().contact_of(context_.state.roster[relay].entry.description);
+    if (!contact.empty()) contacts.insert(std::move(contact));
+  }
+  partners_ = peers_.seek({contacts.begin(), contacts.end()});
+  draw_at_ = outbox_.now.steady + std::max(outbox_.timeouts.linger, kRequestsToKeepPartners * outbox_.timeouts.request);
+}
+
+// The other links have every second turn. They may lead to endorsers that this node cannot dial.
+std::optional<LinkId> EndorsementExchange::next_partner() {
+  const auto sought = std::views::join(*partners_);
+  std::vector<LinkId> partners;
+  std::vector<LinkId> all;
+  for (const LinkId link : peers_.where([this](const Progress& peer) { return peer.epoch == context_.epoch(); })) {
+    const Peer& peer = peers_.all().at(link);
+    const bool is_partner = std::ranges::find_first_of(sought, peer.endpoints) != sought.end();
+    if (is_partner) partners.push_back(link);
+    if (is_partner || !peer.is_guest() || peer.overlay) all.push_back(link);
+  }
+  is_partners_turn_ = !is_partners_turn_;
+  const std::vector<LinkId>& links = is_partners_turn_ && !partners.empty() ? partners : all;
+  if (links.empty()) return std::nullopt;
+  return links[outbox_.random.below(links.size())];
+}
+
 void EndorsementExchange::advance() {
-  const RestartRecord* endorsed = promises_.endorsed();
-  if (endorsed == nullptr) return;
-  if (record_ != *endorsed) {
-    record_ = *endorsed;
-    hash_ = endorsed->hash();
+  const RestartRecord* record = promises_.passed_on();
+  if (record == nullptr) return;
+  if (record_ != *record) {
+    record_ = *record;
+    hash_ = record->hash();
     endorsers_ = {};
     signatures_.clear();
     has_quorum_ = false;
@@ -45,9 +83,11 @@ void EndorsementExchange::advance() {
   }
   if (has_quorum_) return;
   const Timeouts& timeouts = outbox_.timeouts;
+  if (!std::exchange(signs_, promises_.endorsed() != nullptr) && signs_) has_news_ = true;
   if (has_news_) {
-    const Scope scope = endorsement_scope(context_.network->id, *endorsed);
-    for (const std::uint32_t own : (promises_.signers_beside(endorsers_) - endorsers_).members()) {
+    const Scope scope = endorsement_scope(context_.network->id, *record);
+    const Bitmap signers = signs_ ? promises_.signers_beside(endorsers_) : Bitmap{};
+    for (const std::uint32_t own : (signers - endorsers_).members()) {
       add(own, promises_.key_of(own).sign(scope, encode(hash_)));
     }
     has_news_ = false;
@@ -65,10 +105,8 @@ void EndorsementExchange::advance() {
   pause_ = std::clamp(5 * pause_ / 4, timeouts.announce_after_close, timeouts.report_progress);
   swap_at_ = outbox_.now.steady + pause_;
   outbox_.due(swap_at_);
-  std::vector<LinkId> links = peers_.where([this](const Progress& peer) { return peer.epoch == context_.epoch(); });
-  std::erase_if(links,
-                [this](LinkId link) { return peers_.all().at(link).is_guest() && !peers_.all().at(link).overlay; });
-  if (!links.empty()) send(links[outbox_.random.below(links.size())], {}, 2);
+  if (outbox_.now.steady >= draw_at_) draw_partners();
+  if (const std::optional<LinkId> link = next_partner()) send(*link, {}, 2);
 }
 
 }  // namespace driftway

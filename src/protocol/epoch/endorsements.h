@@ -4,9 +4,11 @@
 
 namespace driftway {
 
-// Gathers a quorum for the record that this node has endorsed. It holds nothing for any other, so colluders cannot fill
-// its memory with records of their own. Endorsers are most of the roster by the time that it matters, and so they find
-// each other: each swaps what it has with one peer after another.
+// Gathers a quorum for the record that this node passes on (promises.h). It holds nothing for any other, so colluders
+// cannot fill its memory with records of their own. Each such node swaps what it has with one peer after another.
+//
+// The overlay is drawn from the whole roster, of which the endorsers may be a small part. So they also link to each
+// other, by draws from the electorate.
 class EndorsementExchange {
  public:
   EndorsementExchange(const Context& context, Outbox& outbox, Peers& peers, const Promises& promises)
@@ -21,6 +23,8 @@ class EndorsementExchange {
  private:
   void add(std::uint32_t place, const Signature& signature);
   void send(LinkId link, const Bitmap& places, std::uint8_t replies_left);
+  void draw_partners();
+  std::optional<LinkId> next_partner();
 
   const Context& context_;
   Outbox& outbox_;
@@ -30,11 +34,15 @@ class EndorsementExchange {
   Digest hash_;
   Bitmap endorsers_;
   std::map<std::uint32_t, Signature> signatures_;
+  bool signs_ = false;
   bool has_news_ = false;
   bool has_quorum_ = false;
   std::optional<Restart> restart_;
   SteadyTime swap_at_;
   Milliseconds pause_{};
+  Peers::Search partners_;
+  SteadyTime draw_at_;
+  bool is_partners_turn_ = false;
 };
 
 }  // namespace driftway

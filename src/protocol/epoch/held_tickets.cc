@@ -27,15 +27,21 @@ std::vector<PublicKey> keys_that_may_vote(const HeldTickets& tickets, const std:
 }
 
 // No state before the first of version 5 can be restarted, so whoever holds a ticket in that one speaks at once.
+//
+// Only the block of the epoch for which a ticket was drawn can name it. So one that is still named has been so in each
+// state since, also in those that the node has skipped.
 void note_named_tickets(LocalState& local, Outbox& outbox, const State& state,
                         const std::map<PublicKey, Ticket>& named) {
-  const Epoch from = state.participation ? state.epoch : state.epoch - 1;
+  const Epoch before = local.gaps.back_from(state.epoch, 1);
+  const Epoch from = state.participation ? state.epoch : before;
   const Epoch oldest = local.gaps.back_from(state.epoch, 2);
   std::vector<NamedTicket> lately = local.lately_named;
   std::erase_if(lately, [&](const NamedTicket& each) { return each.state < oldest || each.state >= from; });
-  for (Epoch epoch = from; epoch <= state.epoch; epoch = epoch + 1) {
+  for (const Epoch epoch : {oldest, before, state.epoch}) {
+    if (std::ranges::count(lately, epoch, &NamedTicket::state) != 0) continue;
     for (const HeldTicket& held : local.tickets) {
-      if (is_named(held, named)) lately.push_back({epoch, held.key, held.ticket});
+      if (is_named(held, named) && (epoch >= from || held.drawn_in < epoch))
+        lately.push_back({epoch, held.key, held.ticket});
     }
   }
   if (std::exchange(local.lately_named, lately) != lately) outbox.store({kLatelyNamed, encode(lately)});
@@ -131,7 +137,7 @@ void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& 
 
 Epoch last_attended_epoch(const Archive& archive, const Head& head) {
   const bool has_reports = !read_journal(archive, head.epoch).items.held({Kind::kReport}).empty();
-  return has_reports || head.epoch == Epoch{0} ? head.epoch : head.epoch - 1;
+  return has_reports || head.epoch == Epoch{0} ? head.epoch : Gaps::of(archive).before(head.epoch);
 }
 
 std::set<PublicKey> keys_held_in(const LocalState& local, Epoch epoch) {

@@ -6,17 +6,17 @@
 namespace driftway {
 namespace {
 
-bool previous_was_late(const Context& context, const Archive& archive) {
-  const Epoch previous = context.epoch() - 1;
-  const auto seal = archive.load<Seal>(Table::kSeal, previous);
-  const auto sealed_at = archive.load<WallTime>(Table::kSealedAt, previous);
+bool previous_was_late(const Context& context, const LocalState& local) {
+  const Epoch previous = local.gaps.before(context.epoch());
+  const auto seal = local.archive.load<Seal>(Table::kSeal, previous);
+  const auto sealed_at = local.archive.load<WallTime>(Table::kSealedAt, previous);
   return seal && sealed_at && *sealed_at - seal->statement.closed_at > context.genesis().deadline;
 }
 
 // Under version 4, a listed relay counts toward a complete epoch, and after 11 closes can get a seat. So a member
 // does not vouch for one that has fallen silent before then, and the log evicts it. It enrols again when it returns.
 // The steady are never left out for silence, or an outage could leave the roster to the colluders.
-Bitmap silent_newcomers(const Context& context, const Pool& pool) {
+Bitmap silent_newcomers(const Context& context, const Pool& pool, Epoch previous) {
   const Roster& roster = context.state.roster;
   Bitmap alive = pool.held({Kind::kReport});
   if (2 * alive.count() <= most_steady_at_once(roster)) return {};        // As after a stall, when nobody could report.
@@ -25,8 +25,7 @@ Bitmap silent_newcomers(const Context& context, const Pool& pool) {
   }
   Bitmap silent;
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
-    if (!alive.has(relay) && roster[relay].last_report < context.epoch() - 1 && !was_steady(roster[relay]))
-      silent.add(relay);
+    if (!alive.has(relay) && roster[relay].last_report < previous && !was_steady(roster[relay])) silent.add(relay);
   }
   return silent;
 }
@@ -40,9 +39,10 @@ List make_list(const Context& context, const LocalState& local, const Pool& pool
   List list{.time = now,
             .reports = pool.held({Kind::kReport}),
             .directory_size = states_size ? directory.relays_in_network() : 0,
-            .previous_was_late = previous_was_late(context, local.archive),
+            .previous_was_late = previous_was_late(context, local),
             .nonces = pool.held({Kind::kNonce})};
-  const Bitmap silent = context.takes_attendance() ? Bitmap{} : silent_newcomers(context, pool);
+  const Bitmap silent =
+      context.takes_attendance() ? Bitmap{} : silent_newcomers(context, pool, local.gaps.before(context.epoch()));
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
     if (directory.lists(roster[relay].entry) && !silent.has(relay)) list.listed.add(relay);
   }

@@ -41,7 +41,7 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       expander_(outbox, peers, pool_, gossip_),
       journal_(outbox, pool_, context_->epoch()),
       publisher_(*context_, roles_, pool_, journal_, gossip_),
-      cutoff_(*context_, roles_, outbox, peers, pool_, local.archive),
+      cutoff_(*context_, roles_, outbox, peers, pool_, local),
       guard_(*context_, roles_, local, outbox, pool_, cutoff_, publisher_, peers.roll_call()),
       promises_(*context_, roles_, local, outbox, peers, pool_, publisher_, cutoff_),
       endorsements_(*context_, outbox, peers, promises_),
@@ -90,7 +90,14 @@ void OpenEpoch::describe(NodeView& view) const {
   for (const auto& [seat, key] : roles_.seats) view.seats.push_back(seat);
   view.abstains_because = guard_.reason_to_abstain();
   view.voting = roles_.is_member() && view.abstains_because.empty();
-  view.waits_because = reason_to_wait();
+  if (const std::optional<Wait> why = wait()) {
+    view.waits_because = why->words();
+    view.is_paused = why->cause() == Wait::Cause::kLostTickets;
+  }
+  view.peers_have_it_open = peers_.most_neighbours([this](LinkId link) {
+    const Progress& theirs = *peers_.all().at(link).progress;
+    return theirs.epoch == context_->epoch() && theirs.stage == Stage::kOpen && !theirs.catching_up;
+  });
   view.incomplete_because = local_.incomplete_because;
   view.leaving = changes_.describe_leaving();
   view.enrolled_relays = roles_.relays.size();
@@ -100,27 +107,25 @@ void OpenEpoch::describe(NodeView& view) const {
                   .lacks_pledges = lacks_pledges(),
                   .floor = local_.floor()};
   if (!local_.gaps.all.empty()) view.restart.last = local_.gaps.all.back().record;
-  if (!has_endorsed()) return;
-  view.restart.endorsed = *promises_.endorsed();
-  view.restart.endorsed_percent = context_->electorate.percent_of(endorsements_.endorsers());
+  view.restart.pledged = promises_.pledged();
+  view.restart.pledged_since_the_close = promises_.pledged_since_the_close();
+  if (has_endorsed()) view.restart.endorsed = *promises_.endorsed();
+  if (promises_.passed_on() != nullptr)
+    view.restart.endorsed_percent = context_->electorate.percent_of(endorsements_.endorsers());
 }
 
-std::string OpenEpoch::reason_to_wait() const {
-  const bool may_be_behind =
-      !local_.caught_up_at && (peers_.all().empty() || peers_.newest_heard() > context_->epoch());
-  if (stage_ != Stage::kClosed || may_be_behind) return {};
-  std::string pause = guard_.reason_to_pause();
-  if (lacks_pledges() && !guard_.has_lost_its_quorum()) {
-    return fmt::format(
-        "{}% of the regulars have pledged to this committee, and it takes {}%. The others are down or cut off, lack "
-        "their tickets, or have endorsed a restart. The network may have gone on without this node",
-        promises_.pledged_percent(), kQuorumPercent);
-  }
-  const std::size_t listed = pool_.held({Kind::kList}).count();
-  if (!pause.empty() || !local_.caught_up_at || !roles_.is_member() || listed >= context_->thresholds.quorum())
-    return pause;
-  return fmt::format("this node has heard from {} of the {} seats, and it takes {}", listed, context_->keys.size(),
-                     context_->thresholds.quorum());
+std::optional<Wait> OpenEpoch::wait() const {
+  const bool may_be_behind = !local_.caught_up_at && (peers_.all().empty() || peers_.are_ahead());
+  if (stage_ != Stage::kClosed || may_be_behind) return std::nullopt;
+  const Bitmap without_tickets = guard_.seats_without_tickets();
+  Wait wait{.thresholds = context_->thresholds,
+            .without_tickets = without_tickets.count(),
+            .has_some_of_those = guard_.free_seats().count() < roles_.seats.size(),
+            .allows_restart = allows_restart(context_->state.rules, context_->epoch())};
+  if (roles_.is_member() && (local_.caught_up_at || !without_tickets.empty()))
+    wait.heard = (pool_.held({Kind::kList}) - without_tickets).count();
+  if (lacks_pledges()) wait.too_few_pledged = promises_.pledged_percent();
+  return wait;
 }
 
 void OpenEpoch::on_message(LinkId link, const Message& message) {

@@ -5,6 +5,7 @@
 #include "protocol/epoch/reporter.h"
 #include "protocol/epoch/sealer.h"
 #include "protocol/epoch/voter.h"
+#include "protocol/epoch/wait.h"
 #include "protocol/peers/short_lists.h"
 
 namespace driftway {
@@ -56,7 +57,8 @@ class OpenEpoch {
   void advance_until_decided();
   void advance_until_sealed();
   void publish_lists(const Bitmap& seats);
-  std::string reason_to_wait() const;
+  std::optional<Wait> wait()
+      const;  // Empty unless the epoch is closed, and the node has no reason to think itself behind.
   void decide(const CertifiedVote& finalization, const std::shared_ptr<const Block>& block);
   void note_pledges(const std::vector<Part>& saved_reports);
   void commit_seal();

@@ -25,7 +25,7 @@ Promises::Promises(const Context& context, const Roles& roles, LocalState& local
       pool_(pool),
       publisher_(publisher),
       cutoff_(cutoff),
-      follows_a_record_(context.epoch() != Epoch{0} && local.gaps.that_skips(context.epoch() - 1) != nullptr),
+      follows_a_record_(context.epoch() != Epoch{0} && !local.gaps.opened_by(context.epoch())),
       passes_gate_(!context.takes_attendance() || context.epoch() == Epoch{0}) {  // No record can precede epoch 0.
   const std::vector<PublicKey>& keys = context.electorate.keys;
   for (const auto& [relay, key] : roles.relays) {
@@ -76,7 +76,8 @@ Bitmap Promises::signers_beside(const Bitmap& endorsers) const {
 Bitmap Promises::pledgers() const {
   const Epoch epoch = context_.epoch();
   if (own_.empty() || epoch == Epoch{0} || !is_head() || epoch < local_.floor()) return {};
-  return follows_a_record_ ? voices_in_both_states() : context_.electorate.former & voices_in(epoch - 1);
+  return follows_a_record_ ? voices_in_both_states()
+                           : context_.electorate.former & voices_in(local_.gaps.before(epoch));
 }
 
 std::uint32_t Promises::percent_of(const Bitmap& places) const {
@@ -89,8 +90,7 @@ std::uint32_t Promises::pledged_percent() const { return percent_of(last_absence
 
 // A node that has skipped here lacks that state, and excuses nobody. No record could be endorsed under version 4.
 Absence Promises::absence_in_the_last_state() const {
-  if (follows_a_record_) return {};
-  const auto last = local_.archive.load<State>(Table::kState, context_.epoch() - 1);
+  const auto last = local_.load_last<State>(Table::kState, context_.epoch());
   if (!last || !last->takes_attendance()) return {};
   const auto places_of = [&](const Bitmap& relays) {
     std::set<PublicKey> keys;
@@ -123,6 +123,7 @@ Bitmap Promises::early_pledgers() {
 void Promises::on_item(Topic topic, const Part& item) {
   if (topic != kPledges && (topic != kReports || !Report::head_of(item.bytes).pledges)) return;
   pledged_.add(item.slot);
+  if (topic == kPledges && closed_at_) pledged_since_the_close_.add(item.slot);
   has_new_pledges_ = true;
 }
 
@@ -139,12 +140,11 @@ void Promises::advance(bool is_closed) {
                         : is_closed || cutoff_.is_out_of_reach() ||
                               outbox_.due(cutoff_.expected_close() - timeouts.report_slack / 2);
   };
-  const auto is_behind = [this] { return peers_.newest_heard() > context_.epoch(); };
-  if (!has_pledged_early_ && !is_behind()) {
+  if (!has_pledged_early_ && !peers_.are_ahead()) {
     has_pledged_early_ = true;
     send_bare_pledges(early_pledgers() - pledged_);
   }
-  if (!has_pledged_the_rest_ && is_needed() && !is_behind()) {
+  if (!has_pledged_the_rest_ && is_needed() && !peers_.are_ahead()) {
     has_pledged_the_rest_ = true;
     send_bare_pledges(pledgers() - pledged_);
     if (!passes_gate_) {
@@ -153,7 +153,7 @@ void Promises::advance(bool is_closed) {
     }
   }
   were_overdue_ = were_overdue_ || (!passes_gate_ && has_waited(timeouts.overdue));
-  if (!has_pledged_again_ && has_waited(timeouts.long_overdue) && !is_behind()) {
+  if (!has_pledged_again_ && has_waited(timeouts.long_overdue) && !peers_.are_ahead()) {
     has_pledged_again_ = true;
     send_bare_pledges(pledgers() - pool_.held(kPledges));
   }
@@ -181,7 +181,6 @@ void Promises::check_endorsable(const RestartRecord& record, const RestartRecord
   require(
       record.first_epoch() <= std::max(floor, context_.epoch()) + kMostTermsSkipped * context_.genesis().term_epochs,
       "the record skips too many terms");
-  require(!speakers().empty(), "no relay of this node is a regular whose tickets its store holds");
 }
 
 Admission Promises::endorse(const RestartRecord& record) try {
@@ -199,6 +198,8 @@ Admission Promises::endorse(const RestartRecord& record) try {
     return {Admission::Kind::kNotYet, fmt::format("this node has yet to reach epoch {}", record.stalled_epoch().value)};
   }
   check_endorsable(record, *head);
+  asked_for_ = record;
+  require(!speakers().empty(), "no relay of this node is a regular whose tickets its store holds");
   local_.last_endorsed = record;
   outbox_.store({kLastEndorsed, encode(record)});
   outbox_.commit(Urgency::kBeforeSends);
@@ -213,6 +214,11 @@ Admission Promises::endorse(const RestartRecord& record) try {
 const RestartRecord* Promises::endorsed() const {
   const std::optional<RestartRecord>& last = local_.last_endorsed;
   return last && last->stalled_epoch() == context_.epoch() && is_head() ? &*last : nullptr;
+}
+
+const RestartRecord* Promises::passed_on() const {
+  if (const RestartRecord* record = endorsed()) return record;
+  return asked_for_ && is_head() ? &*asked_for_ : nullptr;
 }
 
 }  // namespace driftway

@@ -62,10 +62,14 @@ class Promises {
   bool passes_gate() const { return passes_gate_; }
   bool were_overdue() const { return were_overdue_; }
   std::uint32_t pledged_percent() const;  // As the gate counts, with the excused.
+  const Bitmap& pledged() const { return pledged_; }
+  const Bitmap& pledged_since_the_close() const { return pledged_since_the_close_; }  // By bare pledges.
   std::uint32_t signed_percent() const { return percent_of(pledged_); }
 
   Admission endorse(const RestartRecord& record);
   const RestartRecord* endorsed() const;  // Null unless it continues the open epoch's head.
+  // That one, or else one that it was asked for and has no voice to endorse. It may be all that links two who have.
+  const RestartRecord* passed_on() const;
 
  private:
   bool is_head() const;
@@ -87,6 +91,8 @@ class Promises {
   std::map<std::uint32_t, const SecretKey*> own_;
   const bool follows_a_record_;
   Bitmap pledged_;
+  Bitmap pledged_since_the_close_;
+  std::optional<RestartRecord> asked_for_;
   mutable std::optional<Absence> absence_;  // Looked up once the node endorses.
   Absence last_absence_;                    // Looked up only if the reports have not been enough.
   bool has_new_pledges_ = false;

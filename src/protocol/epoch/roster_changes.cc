@@ -31,9 +31,9 @@ RosterChanges::RosterChanges(const Context& context, LocalState& local, Outbox& 
   for (Waiting& each : local.archive.load<std::vector<Waiting>>(Table::kQueue).value_or(std::vector<Waiting>{})) {
     local.waiting_changes.emplace(std::move(each.id), each.since);
   }
-  const Epoch epoch = context.epoch();
-  if (epoch == Epoch{0} || !context.genesis().ends_term(epoch - 1)) return;
-  outgoing_ = local.archive.load<CommitteeKeys>(Table::kCommittee, context.genesis().term_start(epoch - 1))
+  const std::optional<Epoch> last = local.gaps.opened_by(context.epoch());
+  if (!last || !context.genesis().ends_term(*last)) return;
+  outgoing_ = local.archive.load<CommitteeKeys>(Table::kCommittee, context.genesis().term_start(*last))
                   .value_or(CommitteeKeys{});
 }
 
@@ -154,6 +154,8 @@ std::string RosterChanges::reason_to_keep(const HostedRelay& leaving) const {
   }
   if (std::ranges::count(outgoing_, key) != 0) return "the new committee has yet to seal an epoch";
   if (std::ranges::count(context_.electorate.keys, key) != 0) return "its pledge is needed until this epoch is sealed";
+  if (keys_held_in(local_, local_.gaps.back_from(context_.epoch(), 2)).contains(key))
+    return "until this epoch is sealed, a restart could go back to one that needs its pledge";
   // A request lasts for its epoch, and a lost disk may have made one.
   if (*local_.caught_up_at >= opened_at_) return "an earlier request to enrol may be on its way, until this epoch ends";
   const auto awaits_standing = [&](const HostedRelay& relay) {

@@ -28,7 +28,7 @@ Speculation::Speculation(std::shared_ptr<const Context> context, const Roles& ro
       cutoff_(cutoff),
       valid_dealings_(valid_dealings),
       last_report_at_(cutoff_.opened_at()) {
-  const auto last = local.archive.load<Decision>(Table::kDecision, context_->epoch() - 1);
+  const auto last = local.load_last<Decision>(Table::kDecision, context_->epoch());
   usual_reports_ = last && last->header.reports != 0 ? last->header.reports : context_->state.roster.size();
   const Milliseconds slack = outbox_.timeouts.report_slack;
   leads_ = {Milliseconds{}, slack / 5, 3 * slack / 4 + Milliseconds(outbox_.random.below(slack.count() / 6 + 1))};

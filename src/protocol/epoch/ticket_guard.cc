@@ -271,37 +271,15 @@ Bitmap TicketGuard::seats_without_tickets() const {
   return lacking;
 }
 
-bool TicketGuard::has_lost_its_quorum() const {
-  return context_.keys.size() - seats_without_tickets().count() < context_.thresholds.quorum();
-}
-
-std::string TicketGuard::reason_to_pause() const {
-  const std::size_t seats = context_.keys.size();
-  const std::size_t quorum = context_.thresholds.quorum();
-  const Bitmap lacking = seats_without_tickets();
-  if (has_lost_its_quorum()) {
-    return fmt::format(
-        "{} of the {} seats lack their tickets, too many to go on without risking a fork: the log is paused until a "
-        "restart, unless their old disks return, or sound folders that were taken for copies are started with "
-        "--never-restored",
-        lacking.count(), seats);
-  }
-  const std::size_t heard = (pool_.held({Kind::kList}) - lacking).count();
-  if (lacking.empty() || !roles_.is_member() || heard >= quorum) return {};
-  return fmt::format(
-      "this node has heard from {} of the {} seats, and it takes {}. {} more lack their tickets{}. Start the silent "
-      "seats' nodes, bring back old disks, or start sound folders that were taken for copies with --never-restored",
-      heard, seats, quorum, lacking.count(), held_back_.empty() ? "" : ", its own among them");
-}
-
 std::string TicketGuard::reason_to_abstain() const {
   if (context_.is_retired()) return "it has yet to reach an epoch whose rules it runs";
   if (context_.rules == nullptr) return "the network has moved to rules that this program does not know: upgrade it";
   if (!held_back_.empty()) {
     return fmt::format(
         "{} of its {} seats may have lost votes, and wait until a block holds a new ticket. Should the log pause for "
-        "want of them, it takes their old disks, --never-restored if the folder is sound, or a restart",
-        held_back_.count(), roles_.seats.size());
+        "want of them, it takes their old disks, --never-restored if the folder is sound, or a {}",
+        held_back_.count(), roles_.seats.size(),
+        allows_restart(context_.state.rules, context_.epoch()) ? "restart" : "new launch");
   }
   return local_.caught_up_at ? "" : "it has not yet caught up with its peers";
 }

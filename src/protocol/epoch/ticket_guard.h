@@ -46,8 +46,7 @@ class TicketGuard {
   bool votes() const { return !acting_seats().empty(); }
 
   std::string reason_to_abstain() const;  // Empty if all of the node's seats vote.
-  std::string reason_to_pause() const;    // Empty unless the epoch waits for seats that may have lost votes.
-  bool has_lost_its_quorum() const;       // The seats that hold their tickets are none.
+  Bitmap seats_without_tickets() const;   // Of all nodes.
 
   // For an epoch that has waited for pledges. Old disks may have ended that in place of their spares, and must keep
   // their tickets. A key without a seat cannot reclaim its own, and its spare's report would outdate it. A new disk
@@ -93,7 +92,6 @@ class TicketGuard {
   bool yields_to(const Part& ticket) const;
   bool is_a_new_stores(const Part& ticket) const;
   std::optional<TicketRank> rank_to_draw(const PublicKey& key, bool has_a_twin) const;
-  Bitmap seats_without_tickets() const;
 
   const Context& context_;
   const Roles& roles_;

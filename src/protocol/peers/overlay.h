@@ -33,6 +33,7 @@ class Overlay {
   const std::vector<Contact>& spares() const { return spares_; }
   // Whether it shares an address family with this node's settings.
   bool is_likely(const Contact& contact) const { return (family_of(contact.front().ip) & families_) != 0; }
+  Contact contact_of(const Description& logged) const;  // Empty if it has only this node's endpoints.
   // Where to dial the seats of other nodes. Which of them a link leads to is for Handshake to say.
   const std::map<Seat, Contact>& seats() const { return seats_; }
 
@@ -46,7 +47,6 @@ class Overlay {
 
  private:
   const Description& description_of(const PublicKey& key) const;  // It must be known.
-  Contact contact_of(const Description& logged) const;
   std::vector<RelayIndex> draw(const PublicKey& key) const;
 
   std::shared_ptr<const Context> context_;

@@ -121,13 +121,12 @@ bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
 }
 
 std::vector<Write> Backfill::writes() const {
-  if (!sealed_ && !block_) return {};
-  if (!sealed_) return {write_of(Table::kDecision, epoch_, *decision_), write_of(Table::kBlock, epoch_, *block_)};
-  std::vector<Write> writes{write_of(Table::kDecision, epoch_, *decision_),
-                            write_of(Table::kSeal, epoch_, sealed_->seal)};
-  if (!whole_) return writes;
+  if (!decision_) return {};
+  std::vector<Write> writes{write_of(Table::kDecision, epoch_, *decision_)};
+  if (block_) writes.push_back(write_of(Table::kBlock, epoch_, *block_));
+  if (sealed_) writes.push_back(write_of(Table::kSeal, epoch_, sealed_->seal));
+  if (!sealed_ || !whole_) return writes;
   writes.push_back({{Table::kState, epoch_}, state_.bytes()});
-  writes.push_back(write_of(Table::kBlock, epoch_, *block_));
   writes.push_back(write_of(Table::kOpenings, epoch_, sealed_->openings));
   if (verdict_) writes.push_back({{Table::kVerdict, epoch_}, verdict_});
   return writes;

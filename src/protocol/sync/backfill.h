@@ -23,8 +23,11 @@ class Backfill {
   Epoch epoch() const { return epoch_; }
   int attempts() const { return request_.attempts() + (fetch_ && !block_ ? fetch_->attempts() : 0); }  // At this piece.
   bool is_whole() const { return whole_; }
+  bool has_block() const { return block_ != nullptr; }
+  bool is_sealed() const { return sealed_.has_value(); }
   bool is_judged() const { return verdict_.has_value(); }
-  std::vector<Write> writes() const;  // Once it has finished. Before that, the final block if it has come.
+  std::vector<Write> writes()
+      const;  // Once it has finished. Before that, the decision and the block if they have come.
 
  private:
   bool needs_state() const { return whole_ && !has_state_; }

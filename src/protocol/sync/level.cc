@@ -63,7 +63,7 @@ bool Level::seats_agree(const Lately& lately, const Peers::Claim& counts) const 
   const Context& context = peers_.overlay().context();
   const std::size_t level = peers_.seats_that_say(counts, lately).count() + remembering_seats();
   if (2 * level < context.keys.size()) return false;
-  if (level >= context.thresholds.quorum() && peers_.newest_heard() <= context.epoch()) return true;
+  if (level >= context.thresholds.quorum() && !peers_.are_ahead()) return true;
   return peers_.seats_that_say(std::not_fn(no_further()), {lately.since}).count() <= context.thresholds.most_faulty() &&
          outbox_.due(std::max(awake_since_, entered_at_) + kRequestsToProveALead * outbox_.timeouts.request);
 }
@@ -139,7 +139,7 @@ void Level::advance(const OpenEpoch& open) {
       const std::size_t quorum = open.context().thresholds.quorum();
       seeks_proof_ = !is_open && needed <= open.context().keys.size() &&
                      (needed < quorum || peers_.quorum_says(vouches(), lately.since));
-    } else if (is_in_doubt && heeds_draws() && peers_.newest_heard() <= epoch) {
+    } else if (is_in_doubt && heeds_draws() && !peers_.are_ahead()) {
       peers_.canvass(vouches());
     }
   }

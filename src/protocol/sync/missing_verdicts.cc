@@ -24,6 +24,7 @@ void MissingVerdicts::advance(const std::shared_ptr<const Network>& network, Epo
     if (std::exchange(next_, {}) != Epoch{0}) outbox_.store({kVerdictsSearchedUpTo});
     return;
   }
+  if (back_to_ && !is_judging_) next_ = std::min(next_, *std::exchange(back_to_, {}));
   if (is_judging_ || next_ >= end || !outbox_.due(next_turn_at_)) return;
   try {
     if (!archive_.get({Table::kVerdict, next_}) && archive_.get({Table::kOpenings, next_})) judge(network);
@@ -33,6 +34,14 @@ void MissingVerdicts::advance(const std::shared_ptr<const Network>& network, Epo
   if (!is_judging_) move_on();
   next_turn_at_ = outbox_.now.steady + (is_judging_ ? rest : kBetweenLooksForVerdicts);
   if (next_ < end) outbox_.due(next_turn_at_);
+}
+
+void MissingVerdicts::look_again_at(Epoch epoch) {
+  if (!is_archive_ || epoch > next_) return;
+  back_to_ = std::min(epoch, back_to_.value_or(epoch));
+  outbox_.store({kVerdictsSearchedUpTo, encode(*back_to_)});
+  next_turn_at_ = std::max(next_turn_at_, outbox_.now.steady + kBetweenLooksForVerdicts);
+  outbox_.due(next_turn_at_);
 }
 
 void MissingVerdicts::judge(const std::shared_ptr<const Network>& network) {
@@ -61,7 +70,8 @@ void MissingVerdicts::judge(const std::shared_ptr<const Network>& network) {
 
 void MissingVerdicts::move_on() {
   next_ = next_ + 1;
-  if (next_.value % kEpochsBetweenNotesOfSearch == 0) outbox_.store({kVerdictsSearchedUpTo, encode(next_)});
+  if (next_.value % kEpochsBetweenNotesOfSearch == 0 && !back_to_)
+    outbox_.store({kVerdictsSearchedUpTo, encode(next_)});
 }
 
 }  // namespace driftway

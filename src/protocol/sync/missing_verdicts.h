@@ -12,6 +12,7 @@ class MissingVerdicts {
 
   // Looks at one more epoch before `end`, if its turn has come. After one that it judges, it rests for `rest`.
   void advance(const std::shared_ptr<const Network>& network, Epoch end, Milliseconds rest);
+  void look_again_at(Epoch epoch);  // It is stored in this step, without its verdict.
 
  private:
   void judge(const std::shared_ptr<const Network>& network);
@@ -21,6 +22,7 @@ class MissingVerdicts {
   Outbox& outbox_;
   bool is_archive_;
   Epoch next_;
+  std::optional<Epoch> back_to_;  // Once the one at hand is done.
   bool is_judging_ = false;
   SteadyTime next_turn_at_;
   Lifetime lifetime_;

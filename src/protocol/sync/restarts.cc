@@ -61,11 +61,17 @@ void Restarts::on_message(LinkId link, const Message& message) {
   }
 }
 
+bool Restarts::offers_one(LinkId link) const {
+  const auto is_news = [this](const Restarted::Name& name) { return may_follow(name.base, name.first); };
+  return offers_.contains(link) && std::ranges::any_of(offers_.at(link).names, is_news);
+}
+
 void Restarts::advance(bool is_calm, SteadyTime close) {
   if (offers_.empty() || checks_ != 0 || !outbox_.due(look_at_)) return;
   look_at_ = outbox_.now.steady + outbox_.timeouts.announce_after_close;
   outbox_.due(look_at_);
-  if (!is_calm || outbox_.now.steady + outbox_.timeouts.report_slack < close) look_for_proofs(is_calm);
+  if (is_calm && peers_.most_neighbours([this](LinkId link) { return offers_one(link); })) is_calm = false;
+  if (!is_calm || outbox_.now.steady + outbox_.timeouts.quiet_before_close < close) look_for_proofs(is_calm);
 }
 
 void Restarts::look_for_proofs(bool is_calm) {
@@ -163,6 +169,7 @@ void Restarts::accept(const RestartProof& proof, const std::vector<CommitteeKeys
   const RestartRecord& record = proof.restart.record;
   if (!may_follow(record.base, record.first_epoch())) return;
   hold_to_checkpoint(local_, open().genesis(), record, committees);
+  const Epoch last_sealed = local_.gaps.back_from(local_.head.epoch, 1);
   local_.gaps.add(record);
   outbox_.store(write_of(Table::kRestart, {}, local_.gaps));
   outbox_.store(write_of(Table::kRestart, record.first_epoch(), proof));
@@ -174,7 +181,6 @@ void Restarts::accept(const RestartProof& proof, const std::vector<CommitteeKeys
     head.last_complete = last_complete_up_to(record.base);
     outbox_.store(write_of(Table::kHead, {}, head));
   }
-  const Epoch last_sealed = head.epoch - 1;
   const bool has_orphan = local_.gaps.may_be_orphan(last_sealed);
   outbox_.count("restarts");
   outbox_.warn(fmt::format(

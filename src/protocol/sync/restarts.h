@@ -17,7 +17,7 @@ class Restarts {
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void on_quorum(Restart restart);                       // Of endorsements that continue the open epoch's head.
   // Anyone can offer a false proof, which takes seconds to check. So while the log moves, each neighbour gets one try
-  // an epoch, and none near the close.
+  // an epoch, and none near the close, unless most of them offer one.
   void advance(bool is_calm, SteadyTime close);
 
   // Once a restart has skipped the head's epoch: the one to enter in its place. Null until that is ready.
@@ -39,6 +39,7 @@ class Restarts {
   Epoch reached() const { return std::max(local_.head.epoch, local_.gaps.newest_start()); }
   bool may_follow(Epoch base, Epoch first) const;
   std::optional<CommitteeKeys> committee_of(Epoch epoch) const;
+  bool offers_one(LinkId link) const;
   void tell(LinkId link);
   void look_for_proofs(bool is_calm);
   void on_page(LinkId link, const RestartPage& page);

@@ -48,7 +48,7 @@ void Retention::enter(const Context& context) {
 }
 
 void Retention::forget_answers() {
-  orphan_to_seek_ = {};
+  orphans_.ask_again();
   asked_.clear();
   awaited_.clear();
   offered_.clear();
@@ -98,6 +98,7 @@ void Retention::note_what_most_hold() {
 
 void Retention::on_message(LinkId link, const Message& message) {
   if (repair_) repair_->on_message(link, message);
+  orphans_.on_message(link, message);
   if (std::holds_alternative<GetHoldings>(message) && peers_.may_serve(link)) {
     const std::set<Endpoint>& own = peers_.overlay().known_at();
     Listening listening{{own.begin(), own.end()}};
@@ -147,7 +148,8 @@ bool Retention::wants(Epoch epoch) const { return epoch >= first_recent() || cus
 
 void Retention::store(const Backfill& finished) {
   for (Write& write : finished.writes()) outbox_.store(std::move(write));
-  if (!finished.is_whole()) return;
+  if (!finished.is_sealed() || !finished.is_whole()) return;
+  if (!finished.is_judged()) missing_verdicts_.look_again_at(finished.epoch());
   custody_.on_fetched(finished.epoch());
   recent_lacking_.remove(finished.epoch());
   store_account();
@@ -164,9 +166,10 @@ void Retention::advance() {
     repair_.reset();
   }
   if (repair_ && repair_->attempts() > kAttemptsAtAnOrphan && local_.gaps.that_skips(repair_->epoch()) != nullptr) {
-    for (Write& write : repair_->writes()) outbox_.store(std::move(write));
+    store(*repair_);
     repair_.reset();
   }
+  orphans_.advance(*keepers_);
   const bool is_drawn = !peers_.overlay().roles().relays.empty();  // Otherwise it must offer what it holds.
   const bool lacks_nothing = holdings().lacking.empty() && recent_lacking_.empty();
   if ((is_drawn && custody_.surplus.empty() && lacks_nothing) || !outbox_.due(next_turn_at_)) return;
@@ -208,18 +211,6 @@ bool Retention::may_exist(Epoch epoch) const {
   return local_.gaps.may_be_orphan(epoch) && local_.archive.get({Table::kCommittee, term});
 }
 
-// Its only seal may have given receipts and then died. Nobody says that it holds such a block, so a few are asked.
-void Retention::seek_unsealed_orphan() {
-  for (orphan_to_seek_ = std::max(orphan_to_seek_, first_recent()); orphan_to_seek_ < local_.head.epoch;) {
-    const Epoch epoch = std::exchange(orphan_to_seek_, orphan_to_seek_ + 1);
-    if (!local_.gaps.may_be_orphan(epoch) || !may_exist(epoch) || local_.archive.get({Table::kDecision, epoch}))
-      continue;
-    repair_.emplace(outbox_, peers_, local_.archive, epoch, true);
-    outbox_.effects.wake_at = outbox_.now.steady;
-    return;
-  }
-}
-
 // Each neighbour has an equal chance, so one that claims everything gets no more turns for it. Volunteers cost
 // nothing, so they share one chance.
 void Retention::start_repair() {
@@ -231,7 +222,7 @@ void Retention::start_repair() {
   for (const auto& [link, theirs] : volunteered_) add(link, theirs);
   if (offers.size() > 1) offers = {offers[outbox_.random.below(offers.size())]};
   for (const auto& [link, theirs] : offered_) add(link, theirs);
-  if (offers.empty()) return seek_unsealed_orphan();
+  if (offers.empty()) return;
   const auto [holder, epoch] = offers[outbox_.random.below(offers.size())];
   repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder);
   outbox_.effects.wake_at = outbox_.now.steady;

@@ -10,6 +10,7 @@
 #include "protocol/sync/backfill.h"
 #include "protocol/sync/custody.h"
 #include "protocol/sync/missing_verdicts.h"
+#include "protocol/sync/orphan_search.h"
 
 namespace driftway {
 
@@ -32,10 +33,11 @@ class Retention {
   const Holdings& holdings() const { return custody_.holdings; }
 
   std::vector<Epoch> to_hand_over() const;  // None unless all its relays have left.
+  std::vector<Epoch> unsought_orphans() const { return orphans_.unsought(); }
 
   // For an epoch that the node did not go through.
   bool wants(Epoch epoch) const;
-  void store(const Backfill& finished);
+  void store(const Backfill& finished);  // Or given up.
 
  private:
   void store_account();
@@ -49,7 +51,6 @@ class Retention {
   void note_what_most_hold();
   void ask_neighbours();
   void start_repair();
-  void seek_unsealed_orphan();
 
   const LocalState& local_;
   Outbox& outbox_;
@@ -66,7 +67,8 @@ class Retention {
   EpochSet held_by_most_;
   EpochSet recent_lacking_;  // Wanted for now, whatever the share.
   std::optional<Backfill> repair_;
-  Epoch orphan_to_seek_;  // The next number to look at, in this epoch.
+  OrphanSearch orphans_{local_, outbox_, peers_, std::bind_front(&Retention::wants, this),
+                        std::bind_front(&Retention::store, this)};
   SteadyTime next_turn_at_;
 };
 

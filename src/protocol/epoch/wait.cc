@@ -1,0 +1,62 @@
+#include "protocol/epoch/wait.h"
+
+#include "roster/electorate.h"
+
+namespace driftway {
+namespace {
+
+constexpr const char* kOldDisks =
+    "their old disks return, or sound folders that were taken for copies are started with --never-restored";
+
+std::string words_on_a_pause(const Wait& wait) {
+  const std::string cause =
+      fmt::format("{} of the {} seats lack their tickets, too many to go on without risking a fork: the log is paused",
+                  wait.without_tickets, wait.thresholds.seats);
+  if (!wait.allows_restart) {
+    return fmt::format("{} until {}. No restart is possible in this epoch, so otherwise it takes a new launch", cause,
+                       kOldDisks);
+  }
+  std::string words = fmt::format("{} until a restart, unless {}", cause, kOldDisks);
+  if (!wait.too_few_pledged) return words;
+  return fmt::format(
+      "{}. But only {}% of the regulars have pledged, and a restart needs {}% with their tickets. Without them it "
+      "takes a new launch",
+      words, *wait.too_few_pledged, kQuorumPercent);
+}
+
+std::string words_on_silent_seats(const Wait& wait) {
+  std::string words = fmt::format("this node has heard from {} of the {} seats, and it takes {}", wait.heard.value(),
+                                  wait.thresholds.seats, wait.thresholds.quorum());
+  if (wait.without_tickets == 0) return words;
+  return fmt::format(
+      "{}. {} more lack their tickets{}. Start the silent seats' nodes, bring back old disks, or start sound folders "
+      "that were taken for copies with --never-restored",
+      words, wait.without_tickets, wait.has_some_of_those ? ", its own among them" : "");
+}
+
+}  // namespace
+
+Wait::Cause Wait::cause() const {
+  if (thresholds.seats - without_tickets < thresholds.quorum()) return Cause::kLostTickets;
+  if (too_few_pledged) return Cause::kTooFewPledges;
+  return heard && *heard < thresholds.quorum() ? Cause::kSilentSeats : Cause::kUnknown;
+}
+
+std::string Wait::words() const {
+  switch (cause()) {
+    case Cause::kLostTickets:
+      return words_on_a_pause(*this);
+    case Cause::kTooFewPledges:
+      return fmt::format(
+          "{}% of the regulars have pledged to this committee, and it takes {}%. The others are down or cut off, lack "
+          "their tickets, or have endorsed a restart. The network may have gone on without this node",
+          too_few_pledged.value(), kQuorumPercent);
+    case Cause::kSilentSeats:
+      return words_on_silent_seats(*this);
+    case Cause::kUnknown:
+      break;
+  }
+  return {};
+}
+
+}  // namespace driftway
