@@ -11,6 +11,7 @@ struct BlockingLink::Stream {
     if (now >= deadline) throw Error("it took too long");
     socket.expires_at(std::min(deadline, now + patience));
     step();
+    if (socket.error() == asio::error::connection_refused) throw LinkRefused("{}", socket.error().message());
     if (!socket.good()) throw Error("{}", socket.error().message());
   }
 
@@ -25,6 +26,10 @@ BlockingLink::BlockingLink(const Endpoint& remote, Seconds patience, Seconds lon
   stream_->patience = patience;
   stream_->deadline = std::chrono::steady_clock::now() + longest;
   stream_->within_limits([&] { stream_->socket.connect(to_asio(remote)); });
+  // Asio's stream takes a dial that runs out of time for a success.
+  ErrorCode failure;
+  stream_->socket.socket().remote_endpoint(failure);
+  if (failure) throw Error("it does not answer");
 }
 
 BlockingLink::~BlockingLink() = default;

@@ -5,9 +5,16 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/numbers.h"
 
 namespace driftway {
+
+// The machine is there, and nothing listens at that port.
+class LinkRefused : public Error {
+ public:
+  using Error::Error;
+};
 
 // One link, for a command that has a few questions for a node. Each call throws Error if the link fails, if it waits
 // for longer than `patience`, or once the link is older than `longest`.

@@ -1,5 +1,6 @@
 #include "cli/maintainers/stances.h"
 
+#include <atomic>
 #include <thread>
 
 #include "base/parallel.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr std::size_t kMostNodesAskedAtOnce = 900;
 constexpr Seconds kStancePatience{5};
+constexpr std::chrono::minutes kLongestSurvey{10};  // For which colluders can draw it out.
 constexpr Milliseconds kLongestRedialPause{500};
 // One operator may have endorsed an earlier record, and be needed. Colluders can use up no more numbers than this.
 constexpr std::uint32_t kMostTermsSpared = 2;
@@ -22,76 +24,123 @@ constexpr std::uint32_t kMostTermsSpared = 2;
 template <typename Reply>
 Reply reply_to(BlockingLink& link, const Message& request) {
   link.send(encode(request));
-  for (;;) {
-    auto message = decode<Message>(link.receive());
-    if (auto* reply = std::get_if<Reply>(&message)) return std::move(*reply);
-    if (std::holds_alternative<Unavailable>(message)) throw Error("it is busy");
+  for (;;) {  // Hundreds of links are read at once, so no other kind is decoded.
+    const Bytes message = link.receive();
+    const auto kind = Reader(message).get<std::uint8_t>();
+    if (kind == Message(Reply{}).index())
+      return std::get<Reply>(decode_within<Message>(Budget{kLargestMessageBytes}, message));
+    if (kind == Message(Unavailable{}).index()) throw Error("it is busy");
   }
 }
 
-// A node hangs up on a source that has many links to it, and is asked at all of its addresses at once.
-std::optional<Stance> stance_at(const Endpoint& peer, const NetworkId& network) {
-  const auto last_try = std::chrono::steady_clock::now() + kStancePatience;
-  for (Random random(system_entropy(), "stances");;) {
-    bool is_listening = false;
-    try {
-      BlockingLink link(peer, kStancePatience, 2 * kStancePatience);
-      is_listening = true;
-      if (reply_to<Hello>(link, Hello{.network = network, .session = random.next()}).network != network) break;
-      link.send(encode(Message(Progress{.catching_up = true})));
-      return reply_to<Stance>(link, GetStance{});
-    } catch (const Error&) {
-      if (!is_listening || std::chrono::steady_clock::now() >= last_try) break;
+using Places = std::set<std::uint32_t>;
+
+struct Answer {
+  std::optional<Stance> stance;
+  bool is_reached = false;  // Something there has taken a link, or refused it.
+};
+
+// A node takes only so many links a second from one source, and hangs up on the rest. It is asked at all of its
+// addresses, so each goes on trying for as long as any answer comes.
+class Survey {
+ public:
+  explicit Survey(const NetworkId& network) : network_(network) {}
+
+  Answer ask(const Endpoint& peer) {
+    Answer answer;
+    const Clock::time_point first_try = Clock::now();
+    for (Random random(system_entropy(), "stances");;) {
+      try {
+        BlockingLink link(peer, kStancePatience, 2 * kStancePatience);
+        answer.is_reached = true;
+        if (reply_to<Hello>(link, Hello{.network = network_, .session = random.next()}).network != network_) break;
+        link.send(encode(Message(Progress{.catching_up = true})));
+        answer.stance = reply_to<Stance>(link, GetStance{});
+        answered_at_ = std::min(Clock::now(), ends_by_);
+        break;
+      } catch (const LinkRefused&) {
+        return {.is_reached = true};
+      } catch (const Error&) {
+        if (!answer.is_reached || Clock::now() >= std::max(first_try, answered_at_.load()) + kStancePatience) break;
+      }
+      std::this_thread::sleep_for(Milliseconds{random.below(kLongestRedialPause.count())});
     }
-    std::this_thread::sleep_for(Milliseconds{random.below(kLongestRedialPause.count())});
+    return answer;
   }
-  return std::nullopt;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  NetworkId network_;
+  const Clock::time_point ends_by_ = Clock::now() + kLongestSurvey;
+  std::atomic<Clock::time_point> answered_at_;
+};
+
+// The electors that may be at each endpoint. A node is heard only on those.
+std::map<Endpoint, Places> whereabouts_of(const Electorate& electorate, const Roster& roster,
+                                          const Sightings& sightings) {
+  std::map<PublicKey, std::uint32_t> places;
+  for (std::uint32_t place = 0; place < electorate.keys.size(); ++place) {
+    if (electorate.has(place)) places.emplace(electorate.keys[place], place);
+  }
+  std::map<Endpoint, Places> hosted;
+  for (const Roster* relays : {&roster, &sightings.last_roster}) {
+    for (const Relay& relay : *relays) {
+      const auto place = places.extract(relay.entry.key);
+      if (!place) continue;
+      const Description& logged = relay.entry.description;
+      const auto listed = sightings.listed.find(logged.id);
+      for (const Addresses& at : {logged.addresses, listed == sightings.listed.end() ? Addresses{} : listed->second}) {
+        for (const IpAddress& ip : at.all()) hosted[{ip, logged.peer_port}].insert(place.mapped());
+      }
+    }
+  }
+  return hosted;
 }
 
 }  // namespace
 
-std::optional<Epoch> Survivors::floor_to_clear(const Electorate& electorate, std::uint32_t term_epochs) const {
+// If the able are no quorum, those who were not heard probably have the floor that most of them have.
+Epoch Survivors::floor_to_clear(const Electorate& electorate, std::uint32_t term_epochs) const {
+  const bool are_enough = electorate.is_quorum(absence.signers_among(able));
   Bitmap cleared;
   for (const auto& [floor, relays] : by_floor) {
     cleared |= relays;
-    if (!electorate.is_quorum(absence.signers_among(cleared))) continue;
+    if (are_enough ? !electorate.is_quorum(absence.signers_among(cleared)) : 2 * cleared.count() <= able.count())
+      continue;
     return std::prev(by_floor.upper_bound(std::max(floor, stalled) + kMostTermsSpared * term_epochs))->first;
   }
-  return std::nullopt;
+  return {};
 }
 
-Survivors ask_for_stances(const NetworkId& network, const State& stalled, const Electorate& electorate) {
-  const std::vector<PublicKey> seated = keys_of(stalled.committee);
-  const std::set<PublicKey> seat_keys(seated.begin(), seated.end());
-  Bitmap seats;
-  std::map<Endpoint, std::vector<std::uint32_t>> hosted;  // A node is heard only on these.
-  for (std::uint32_t relay = 0; relay < stalled.roster.size(); ++relay) {
-    if (!electorate.has(relay)) continue;
-    const auto& [description, key, sharing_key] = stalled.roster[relay].entry;
-    if (seat_keys.contains(key)) seats.add(relay);
-    for (const IpAddress& ip : description.addresses.all()) hosted[{ip, description.peer_port}].push_back(relay);
-  }
-  const std::vector<std::pair<Endpoint, std::vector<std::uint32_t>>> nodes(hosted.begin(), hosted.end());
+Survivors ask_for_stances(const NetworkId& network, const State& stalled, const Electorate& electorate,
+                          const Sightings& sightings) {
+  const std::map<Endpoint, Places> hosted = whereabouts_of(electorate, stalled.roster, sightings);
+  const std::vector<std::pair<Endpoint, Places>> nodes(hosted.begin(), hosted.end());
   const Egress egress = Egress::of_environment();
   for (const auto& [peer, relays] : nodes) egress.require_direct(to_string(peer), "finding out which relays are up");
 
   tell("asking {} addresses which relays are still there", nodes.size());
   allow_many_descriptors();
-  std::vector<std::optional<Stance>> stances(nodes.size());
+  Survey survey(network);
+  std::vector<Answer> answers(nodes.size());
   in_parallel(nodes.size(), kMostNodesAskedAtOnce,
-              [&](std::size_t node) { stances[node] = stance_at(nodes[node].first, network); });
+              [&](std::size_t node) { answers[node] = survey.ask(nodes[node].first); });
 
+  const std::vector<PublicKey> seated = keys_of(stalled.committee);
+  const std::set<PublicKey> seat_keys(seated.begin(), seated.end());
+  Bitmap seats;
   Survivors found{.stalled = stalled.epoch, .absence = Absence::among(electorate.current, stalled.roster)};
+  for (std::uint32_t place = 0; place < electorate.keys.size(); ++place) {
+    if (seat_keys.contains(electorate.keys[place])) seats.add(place);
+    if (electorate.has(place)) found.out_of_reach.add(place);
+  }
   Bitmap listed;
   for (std::size_t node = 0; node < nodes.size(); ++node) {
-    const std::optional<Stance>& stance = stances[node];
-    if (!stance) continue;
-    std::vector<std::uint32_t> relays = nodes[node].second;
-    // The keys that the last block took out of the roster still count, and have no address in it.
-    for (auto left = static_cast<std::uint32_t>(stalled.roster.size()); left < electorate.keys.size(); ++left) {
-      if (stance->speakers.has(left)) relays.push_back(left);
-    }
-    for (const std::uint32_t relay : relays) {
+    const auto& [stance, is_reached] = answers[node];
+    for (const std::uint32_t relay : nodes[node].second) {
+      if (is_reached) found.out_of_reach.remove(relay);
+      if (!stance) continue;
       if (stance->epoch > stalled.epoch) found.ahead.add(relay);
       if (stance->epoch != stalled.epoch || !stance->speakers.has(relay)) continue;
       found.able.add(relay);
