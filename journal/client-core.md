@@ -60,7 +60,7 @@ A forged file could pair the true committee with a forger's pins. So a renewed s
 
 - The base must be sealed by the client's own committee, or by the one before if the client holds only its term's first epoch, which may be an orphan. Trusting every remembered committee would let any leaked quorum seal an electorate of its own.
 - A client with no state has no committee before. So `checkpoint` names the earlier one while a term has only one verdict.
-- The first version asked for just the proof that it needed. A mirror could list a made-up restart for each term, and learn the day of the client's last visit. Now all clients that are stuck download the last three of the past 32 terms. The price is that a fourth restart within a client's absence needs a new checkpoint.
+- The first version asked for just the proof that it needed. A mirror could list a made-up restart for each term, and learn the day of the client's last visit. Now all clients that are stuck download those of the last 32 terms of the line. Only the last three were taken at first, which [stranded clients](bugs/a-fourth-restart-strands-clients.md).
 - The table's ledger needed no change. It begins anew after any missing epoch, so clients take the whole table, which also serves those that hold an orphan's.
 
 ## An expired verdict

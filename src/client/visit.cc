@@ -1,6 +1,11 @@
 #include "client/visit.h"
 
 namespace driftway::client {
+namespace {
+
+constexpr std::size_t kLeastCountedProofBytes = 1 << 20;  // Or a liar could list thousands of empty ones.
+
+}  // namespace
 
 Client::Visit::Visit(const Client& client, const Source& source, WallTime now, const Proven& proven)
     : checkpoint_(client.checkpoint()),
@@ -123,20 +128,20 @@ void Client::Visit::check(const Bundle& bundle, bool is_whole) {
 // What follow_to asks for would tell the source the client's term. So it asks for what every client would: the one page
 // that outlasts their trust, and each of the restarts that any of them may need. An errand downloads each file once.
 Bytes Client::Visit::asked_alike(const std::string& path, Epoch latest) const {
-  constexpr std::size_t kMostRestarts = 3;
   const auto epochs_trusted = kLongestTrust / checkpoint_.epoch_length;
   if (epochs_trusted / checkpoint_.term_epochs >= kHandoversAPage) return source_(path);
   if (path != kRestartsPath) return source_(path.starts_with("/v1/handovers") ? "/v1/handovers" : path);
   Gaps gaps = gaps_at(source_, path);
-  std::erase_if(gaps.all, [&](const Gap& gap) {
-    const Epoch first = gap.record.first_epoch();
-    return first > latest || (latest.value - first.value) / checkpoint_.term_epochs > kHandoversAPage;
-  });
-  gaps.all.erase(gaps.all.begin(), std::ranges::prev(gaps.all.end(), kMostRestarts, gaps.all.begin()));
-  for (std::size_t bytes = 0; const Gap& gap : gaps.all) {
-    bytes += source_(path_of(gap)).size();
-    require(bytes <= largest_bytes_of(path_of(gap)), "its restarts are too large");
+  std::erase_if(gaps.all, [&](const Gap& gap) { return gap.record.first_epoch() > latest; });
+  const std::uint64_t epochs_of_a_page = std::uint64_t{kHandoversAPage} * checkpoint_.term_epochs;
+  const Epoch earliest = gaps.back_from(latest, std::min<std::uint64_t>(epochs_of_a_page, latest.value));
+  auto needed = gaps.all.end();  // Newest first, for as long as all together are no more than one could be.
+  for (std::size_t bytes = 0; needed != gaps.all.begin() && std::prev(needed)->record.first_epoch() >= earliest;) {
+    const std::string proof = path_of(*--needed);
+    bytes += std::max(source_(proof).size(), kLeastCountedProofBytes);
+    if (bytes >= largest_bytes_of(proof)) break;
   }
+  gaps.all.erase(gaps.all.begin(), needed);
   return encode(gaps);
 }
 

@@ -175,6 +175,15 @@ TEST_F(ForgedRenewalTest, MirrorsThatAreGoneOrLagStopNothingAndNoneOverrulesOnes
   EXPECT_EQ(outcome({"http://127.0.0.1:7401"}), "from 6");
 }
 
+// Here the hosts' history is the true one. The mirror has the handover from its base, and nothing since.
+TEST_F(ForgedRenewalTest, NorDoesOneThatMissedARestartFromTheEndOfATerm) {
+  for (int epoch = 0; epoch < 8; ++epoch) forged.close();
+  forged.restart();
+  for (int epoch = 0; epoch < 2; ++epoch) forged.close();
+  now += std::chrono::days{2};
+  EXPECT_THAT(outcome(forgers), ::testing::StartsWith("from "));
+}
+
 // A limit: the client then gets the very bytes that it would if that history were true.
 TEST_F(ForgedRenewalTest, PassesIfNoHonestPartyCanBeReached) {
   forge(8);

@@ -109,6 +109,19 @@ TEST(ClientRestart, TwoInARowAreFollowed) {
   EXPECT_EQ(client.restarted_at(), second);
 }
 
+// As with the default terms of a day, it asks for what any client may need. The restarts skip over a page of terms.
+TEST(ClientRestart, ManyAreFollowedByAClientThatAsksAsAllDo) {
+  Log log(5);
+  client::Checkpoint start = client::Checkpoint::of(*log.chain.network);
+  start.epoch_length = 8h;
+  Epoch last_restart;
+  for (int restarts = 0; restarts < 20; ++restarts) last_restart = log.restart();
+  ASSERT_GT(last_restart.value, (kHandoversAPage + 3) * start.term_epochs);
+  Client client(start);
+  client.refresh(log.mirror(), log.now());
+  EXPECT_EQ(client.restarted_at(), last_restart);
+}
+
 TEST(ClientRestart, IsRefusedWithoutAQuorumOrWithOtherSeats) {
   for (const bool has_quorum : {false, true}) {
     Log log(5);

@@ -59,6 +59,16 @@ void check_may_vouch(std::span<const Url> nodes, const Egress& egress) {
       kLongestTrust.count(), kLeastVouchingHosts, named.hosts().size());
 }
 
+// A mirror that missed a restart stops at a committee that the line left out: the base's successor, or another
+// record's.
+bool was_passed_over(const Checkpoint& committee, const Trail& line) {
+  const Epoch start = committee.term_start;
+  const bool is_of_a_record = !committee.trail.restarts.empty() && committee.trail.restarts.back().first_epoch == start;
+  return std::ranges::any_of(line.restarts, [&](const Skip& skip) {
+    return skip.base < start && start < skip.first_epoch && (is_of_a_record || start == skip.base + 1);
+  });
+}
+
 // Whether the source has signed handovers to a committee that is not in `vouched`, or shows that its last one had left
 // office before the date that it has there. Either takes a quorum's keys, so nobody can make that up against a true
 // history whose keys are safe.
@@ -76,7 +86,8 @@ bool contradicts(const Source& source, Checkpoint followed, const Shown& vouched
                        (left.term_start == last.term_start && final.closed_at < last.in_office_at - kMostOverstay);
               });
   } catch (const Error&) {
-    return does || is_rival(followed);  // As far as it has led. The last term has no handover yet.
+    // As far as it has led. The last term has no handover yet.
+    return does || (is_rival(followed) && !was_passed_over(followed, last.trail));
   }
   return does;
 }
