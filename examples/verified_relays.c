@@ -44,6 +44,21 @@ static int report(const char* what, const char* cause) {
   return 1;
 }
 
+/* After a new launch, the state under the usual name is the old network's. */
+static int step_aside_for_other_networks(driftway_client* client, char path[FILENAME_MAX]) {
+  const char* suffix;
+  char own[FILENAME_MAX];
+  if (driftway_state_suffix(client, &suffix)) return 1;
+  snprintf(own, sizeof own, "%s%s", path, suffix);
+  int is_aside = access(own, F_OK) == 0;
+  if (!is_aside && access(path, F_OK) == 0) {
+    const driftway_bytes usual = read_file(path);
+    driftway_is_foreign_state(client, usual.data, usual.size, &is_aside); /* If it is damaged, resuming says so. */
+  }
+  if (is_aside) strcpy(path, own);
+  return 0;
+}
+
 static int run(driftway_client* client, const char* checkpoint, const char* country, const char* const* urls,
                size_t url_count) {
   char state_path[FILENAME_MAX], draft_path[FILENAME_MAX], lock_path[FILENAME_MAX];
@@ -59,6 +74,7 @@ static int run(driftway_client* client, const char* checkpoint, const char* coun
   const int lock = open(lock_path, O_WRONLY | O_CREAT, 0666);
   const struct flock whole = {.l_type = F_WRLCK};
   if (lock < 0 || fcntl(lock, F_SETLKW, &whole)) return report(lock_path, strerror(errno));
+  if (step_aside_for_other_networks(client, state_path)) return report(state_path, driftway_error(client));
   if (access(state_path, F_OK) == 0 && driftway_resume(client, read_file(state_path), time(NULL))) {
     report(state_path, driftway_error(client));
     return report(state_path, "remove it to start again from the checkpoint");

@@ -15,15 +15,15 @@ function resultOf<Result>(request: IDBRequest<Result>): Promise<Result> {
 /** Tabs may share it, since each update is one transaction. */
 function storeAt(name: string): Store {
   return {
-    async update(change) {
+    async update(change, suffix) {
       const opening = indexedDB.open(name);
       opening.onupgradeneeded = () => opening.result.createObjectStore(SHELF);
       const database = await resultOf(opening);
       try {
         const transaction = database.transaction(SHELF, "readwrite", { durability: "strict" });
         const shelf = transaction.objectStore(SHELF);
-        const state = change(await resultOf(shelf.get(SHELF) as IDBRequest<Uint8Array | undefined>));
-        if (state) shelf.put(state, SHELF);
+        const state = change(await resultOf(shelf.get(SHELF + suffix) as IDBRequest<Uint8Array | undefined>));
+        if (state) shelf.put(state, SHELF + suffix);
         await new Promise((resolve, reject) => {
           transaction.oncomplete = resolve;
           transaction.onabort = () => reject(transaction.error ?? new Error("IndexedDB failed"));
@@ -37,7 +37,7 @@ function storeAt(name: string): Store {
 
 /** Starts from the bytes of a checkpoint, and from the state if there is one. It downloads nothing yet. */
 export function open(checkpoint: Uint8Array | ArrayBuffer, options: Options): Promise<Client> {
-  const defaults = { httpsOnly: globalThis.origin?.startsWith("https:") && options?.fetch === undefined };
+  const isHttpsOnly = globalThis.origin?.startsWith("https:") === true;
   // A browser sends every request the way that its user has set.
-  return Client.open(checkpoint, options, { storeAt, checkWayTo: () => undefined, defaults });
+  return Client.open(checkpoint, options, { storeAt, guarded: (fetch) => fetch, isHttpsOnly });
 }

@@ -1,16 +1,19 @@
 // Carries out what the core asks for. Every check, and every choice of a mirror or a relay, is the core's.
 import { Choice, type Filter } from "./choice.js";
-import { bytesOf, Core, type Pointer, settingsOf } from "./core.js";
+import { bytesOf, Core, type Pointer } from "./core.js";
 import { Download, type Fetch } from "./download.js";
 import { CODES, DriftwayError, wordsOf } from "./error.js";
+import { settingsOf, valuesOf } from "./settings.js";
 
 /** Keeps the state, which is what refuses a rollback and keeps the checkpoint young. */
 export interface Store {
   /**
    * Calls `change` with what is kept, if anything, and keeps what it returns, if anything, durably and in one step.
    * If `change` throws, it rejects with that.
+   *
+   * Keep one state for each `suffix`, which tells networks apart. If you ignore it, a new launch replaces the state.
    */
-  update(change: (kept: Uint8Array | undefined) => Uint8Array | undefined): Promise<void>;
+  update(change: (kept: Uint8Array | undefined) => Uint8Array | undefined, suffix: string): Promise<void>;
 }
 
 export interface Options {
@@ -33,16 +36,39 @@ export interface Options {
 /** @internal What differs between Node and a browser. */
 export interface Platform {
   storeAt(name: string): Store;
-  /** Throws if the standard `fetch` would not send this request the way that the user chose. */
-  checkWayTo(url: string): void;
-  defaults: Partial<Options>;
+  /** Each variable as NAME=VALUE, where the standard `fetch` would go around a proxy that they name. */
+  environment?: () => string[];
+  /** Keeps a server from harming the process through `fetch`. */
+  guarded: (fetch: Fetch) => Fetch;
+  /** The standard `fetch` reaches only HTTPS. */
+  isHttpsOnly: boolean;
 }
+
+const OPTIONS = {
+  state: true,
+  from: true,
+  fetch: true,
+  proxied: true,
+  httpsOnly: true,
+  timeout: true,
+  allowExpired: true,
+} as const;
+const FILTERS = {
+  country: true,
+  notIn: true,
+  leastBasis: true,
+  leastMargin: true,
+  leastCount: true,
+  anyEvidence: true,
+  all: true,
+} as const;
 
 const [DONE, GET, DROP] = [0, 1, 2];
 const MOST_FILTERS = 1024;
-const LONGEST_NAP_MS = 60_000; // A timer stands still while the machine sleeps, and the clock does not.
 
 const unixSeconds = (): bigint => BigInt(Math.floor(Date.now() / 1000));
+
+const bothClocksMs = (): [now: bigint, steady: bigint] => [BigInt(Date.now()), BigInt(Math.floor(performance.now()))];
 
 /** Until the time is up, the signal comes, or one of `sooner` settles. */
 async function nap(ms: number, signal?: AbortSignal, sooner: Promise<void>[] = []): Promise<void> {
@@ -60,7 +86,7 @@ export class Client {
   readonly #handle: Pointer;
   readonly #store: Store | null;
   readonly #fetch: Fetch;
-  readonly #checkWayTo: (url: string) => void;
+  readonly #environment?: () => string[]; // If requests go directly.
   #queue: Promise<unknown> = Promise.resolve();
   #unsaved?: DriftwayError;
   readonly #choices = new Map<string, Choice>(); // The last by each filter, all of one epoch.
@@ -70,21 +96,26 @@ export class Client {
     this.#core = core;
     this.#handle = core.call((exports) => exports.driftway_new());
     this.#store = store;
-    this.#fetch = fetch ?? ((url, init) => globalThis.fetch(url, init));
-    this.#checkWayTo = fetch ? () => undefined : (url) => platform.checkWayTo(url);
+    this.#fetch = platform.guarded(fetch ?? ((url, init) => globalThis.fetch(url, init)));
+    this.#environment = fetch ? undefined : platform.environment;
   }
 
   /** @internal */
   static async open(checkpoint: Uint8Array | ArrayBuffer, options: Options, platform: Platform): Promise<Client> {
     const trusted = bytesOf(checkpoint, "the checkpoint");
-    const { state, fetch, from, ...others } = { ...platform.defaults, ...options };
+    const { state, fetch, from, ...others } = valuesOf(options, OPTIONS);
     if (state === undefined || state === "") {
       throw new DriftwayError("BAD_ARGUMENT", "`state` must say where to keep the state, or be null");
     }
     if (fetch !== undefined && typeof fetch !== "function")
       throw new DriftwayError("BAD_ARGUMENT", "`fetch` is no function");
+    if (others.proxied && !fetch && platform.environment) {
+      throw new DriftwayError("BAD_ARGUMENT", "`proxied` needs a `fetch` that takes the proxy");
+    }
+    others.httpsOnly ??= platform.isHttpsOnly && !fetch;
     const core = await Core.start();
-    const client = new Client(core, typeof state === "string" ? platform.storeAt(state) : state, fetch, platform);
+    const store = typeof state === "string" ? platform.storeAt(state) : state;
+    const client = new Client(core, store, fetch?.bind(fetch === globalThis.fetch ? globalThis : options), platform);
     const named = [from ?? []].flat();
     // An empty list goes on as an empty value, which is refused: it must not come to mean any mirror at all.
     if (from !== undefined && named.length === 0) named.push("");
@@ -93,7 +124,10 @@ export class Client {
       client.#check(exports.driftway_configure(client.#handle, ...core.lendSettings(settings)));
       client.#check(exports.driftway_load_bytes(client.#handle, core.lendBytes(trusted), trusted.length));
     });
-    named.forEach(client.#checkWayTo);
+    for (const url of named) {
+      const objection = client.#objectionTo(url);
+      if (objection) throw new DriftwayError("BAD_ARGUMENT", objection.message);
+    }
     await client.#exchangeState(false);
     return client;
   }
@@ -117,7 +151,7 @@ export class Client {
     return text.split("\n").filter(Boolean);
   }
 
-  /** When to refresh next. It is drawn anew at each call, since a fixed minute would mark you. */
+  /** When to refresh next. It is drawn anew at each call, since a fixed minute would mark you. `follow` also bears a clock that is set back. */
   planRefresh(): Date {
     return this.#core.call((exports) => {
       const when = this.#core.lendRoom();
@@ -135,9 +169,9 @@ export class Client {
         (error: DriftwayError) => error,
       );
       if (!isWanted()) return;
-      const due = this.planRefresh().getTime();
+      this.#nextSleepMs(); // It plans from now, however long the caller takes.
       yield failure;
-      while (isWanted() && Date.now() < due) await nap(Math.min(due - Date.now(), LONGEST_NAP_MS), signal);
+      for (let ms; isWanted() && (ms = this.#nextSleepMs()) > 0;) await nap(ms, signal);
     }
   }
 
@@ -145,7 +179,7 @@ export class Client {
   choose(filter: Filter = {}): Choice {
     if (this.#unsaved) throw this.#unsaved;
     const core = this.#core;
-    const settings = settingsOf(filter);
+    const settings = settingsOf(valuesOf(filter, FILTERS));
     return core.call((exports) => {
       const choice = core.lendRoom();
       this.#check(exports.driftway_choose_at(this.#handle, ...core.lendSettings(settings), unixSeconds(), choice));
@@ -169,8 +203,12 @@ export class Client {
         const { kind, number, url, mostBytes, waitMs } = this.#nextAction();
         if (kind === DONE) return;
         if (kind === GET) {
-          this.#checkWayTo(url);
-          downloads.set(number, new Download(this.#fetch, url, mostBytes));
+          const objection = this.#objectionTo(url);
+          if (objection?.code === "BAD_ARGUMENT") throw objection;
+          downloads.set(
+            number,
+            new Download(objection ? () => Promise.reject(objection) : this.#fetch, url, mostBytes),
+          );
         } else if (kind === DROP) {
           downloads.get(number)?.drop();
           downloads.delete(number);
@@ -188,12 +226,32 @@ export class Client {
     const core = this.#core;
     return core.call((exports) => {
       const action = core.lendRoom();
-      this.#check(
-        exports.driftway_step(this.#handle, BigInt(Date.now()), BigInt(Math.floor(performance.now())), action),
-      );
+      this.#check(exports.driftway_step(this.#handle, ...bothClocksMs(), action));
       const { u32, text } = core.fields(core.fields(action).u32());
       return { kind: u32(), number: u32(), url: text(), mostBytes: u32(), waitMs: u32() };
     });
+  }
+
+  #nextSleepMs(): number {
+    const core = this.#core;
+    return core.call((exports) => {
+      const ms = core.lendRoom();
+      this.#check(exports.driftway_sleep_before_refresh(this.#handle, core.lendEntropy(), ...bothClocksMs(), ms));
+      return core.fields(ms).u32();
+    });
+  }
+
+  #objectionTo(text: string): DriftwayError | undefined {
+    const [core, variables] = [this.#core, this.#environment?.()];
+    if (!variables) return undefined;
+    const whole = text.includes("://") ? text : `http://${text}`;
+    const url = URL.canParse(whole) ? new URL(whole).href : whole; // With the host as `fetch` will spell it.
+    const code = core.call((exports) =>
+      exports.driftway_check_direct(this.#handle, core.lendText(url), core.lendTexts(variables), variables.length),
+    );
+    return code === 0
+      ? undefined
+      : this.#errorOf(code, ". Give the option `fetch`, with a function that takes the way that you want");
   }
 
   /** Returns whether the download has ended. */
@@ -211,21 +269,27 @@ export class Client {
 
   /** Takes in what other runs have saved meanwhile, so that none is ever set back. */
   async #exchangeState(saves: boolean): Promise<void> {
-    const core = this.#core;
-    try {
-      await this.#store?.update((stored) => {
+    const [core, store] = [this.#core, this.#store];
+    if (!store) return;
+    // Returns whether this is the client's place. If not, it leaves that as it is.
+    const exchangeAt = async (suffix: string, isOwn: (kept?: Uint8Array) => boolean): Promise<boolean> => {
+      let isDone = false;
+      await store.update((stored) => {
         const kept = stored && bytesOf(stored, "the state");
-        return core.call((exports) => {
-          if (kept) {
-            this.#check(exports.driftway_resume_bytes(this.#handle, core.lendBytes(kept), kept.length, unixSeconds()));
-          }
-          if (!saves) return undefined;
-          const state = core.lendRoom();
-          this.#check(exports.driftway_save(this.#handle, state));
-          const { u32 } = core.fields(state);
-          return core.copy(u32(), u32());
-        });
+        isDone = isOwn(kept);
+        return isDone ? this.#merge(kept, saves) : undefined;
+      }, suffix);
+      return isDone;
+    };
+    try {
+      const suffix = core.call((exports) => {
+        const text = core.lendRoom();
+        this.#check(exports.driftway_state_suffix(this.#handle, text));
+        return core.fields(text).text();
       });
+      const isDone =
+        (await exchangeAt(suffix, Boolean)) || (await exchangeAt("", (kept) => !kept || !this.#isForeign(kept)));
+      if (!isDone) await exchangeAt(suffix, () => true);
       this.#unsaved = undefined;
     } catch (cause) {
       const words = cause instanceof DriftwayError ? cause.message : wordsOf(cause);
@@ -233,9 +297,36 @@ export class Client {
     }
   }
 
-  #check(code: number): void {
-    if (code === 0) return;
+  #isForeign(state: Uint8Array): boolean {
+    const core = this.#core;
+    return core.call((exports) => {
+      const answer = core.lendRoom();
+      this.#check(exports.driftway_is_foreign_state(this.#handle, core.lendBytes(state), state.length, answer));
+      return core.fields(answer).u32() !== 0;
+    });
+  }
+
+  /** Returns what to keep instead, if it saves. */
+  #merge(kept: Uint8Array | undefined, saves: boolean): Uint8Array | undefined {
+    const core = this.#core;
+    return core.call((exports) => {
+      if (kept && !this.#isForeign(kept)) {
+        this.#check(exports.driftway_resume_bytes(this.#handle, core.lendBytes(kept), kept.length, unixSeconds()));
+      }
+      if (!saves) return undefined;
+      const state = core.lendRoom();
+      this.#check(exports.driftway_save(this.#handle, state));
+      const { u32 } = core.fields(state);
+      return core.copy(u32(), u32());
+    });
+  }
+
+  #errorOf(code: number, advice = ""): DriftwayError {
     const message = this.#core.call((exports) => this.#core.text(exports.driftway_error(this.#handle)));
-    throw new DriftwayError(CODES[code - 1] ?? "FAILED", message);
+    return new DriftwayError(CODES[code - 1] ?? "FAILED", message + advice);
+  }
+
+  #check(code: number): void {
+    if (code !== 0) throw this.#errorOf(code);
   }
 }

@@ -17,6 +17,9 @@ interface Exports {
   driftway_load_bytes(client: Pointer, trusted: Pointer, size: number): number;
   driftway_resume_bytes(client: Pointer, state: Pointer, size: number, now: bigint): number;
   driftway_save(client: Pointer, state: Pointer): number;
+  driftway_state_suffix(client: Pointer, suffix: Pointer): number;
+  driftway_is_foreign_state(client: Pointer, state: Pointer, size: number, isForeign: Pointer): number;
+  driftway_check_direct(client: Pointer, url: Pointer, environment: Pointer, count: number): number;
   driftway_begin_refresh(client: Pointer, entropy: Pointer): number;
   driftway_step(client: Pointer, nowMs: bigint, steadyMs: bigint, action: Pointer): number;
   driftway_progress(client: Pointer, download: number, received: number, stated: bigint): number;
@@ -30,6 +33,13 @@ interface Exports {
   ): number;
   driftway_notices(client: Pointer): Pointer;
   driftway_plan_refresh(client: Pointer, entropy: Pointer, now: bigint, when: Pointer): number;
+  driftway_sleep_before_refresh(
+    client: Pointer,
+    entropy: Pointer,
+    nowMs: bigint,
+    steadyMs: bigint,
+    sleepMs: Pointer,
+  ): number;
   driftway_choose_at(client: Pointer, settings: Pointer, count: number, now: bigint, choice: Pointer): number;
   driftway_choice_free(choice: Pointer): void;
   driftway_pick(choice: Pointer, entropy: Pointer): number;
@@ -161,25 +171,16 @@ export class Core {
     return this.lendBytes(crypto.getRandomValues(new Uint8Array(ENTROPY_BYTES)));
   }
 
-  lendSettings(settings: [name: string, value: string][]): [Pointer, count: number] {
-    const texts = settings.flat().map((text) => this.lendText(text));
-    const array = this.lendRoom(texts.length * POINTER_BYTES);
-    texts.forEach((text, place) => this.view.setUint32(array + place * POINTER_BYTES, text, true));
-    return [array, settings.length];
+  lendTexts(texts: string[]): Pointer {
+    const pointers = texts.map((text) => this.lendText(text));
+    const array = this.lendRoom(pointers.length * POINTER_BYTES);
+    pointers.forEach((text, place) => this.view.setUint32(array + place * POINTER_BYTES, text, true));
+    return array;
   }
-}
 
-/** Names and values as the core takes them. It refuses a name that it does not know, so no misspelt filter is lost. */
-export function settingsOf(options: object): [string, string][] {
-  if (Object.prototype.toString.call(options) !== "[object Object]") {
-    throw new DriftwayError("BAD_ARGUMENT", 'settings must be an object, such as { country: "IS" }');
+  lendSettings(settings: [name: string, value: string][]): [Pointer, count: number] {
+    return [this.lendTexts(settings.flat()), settings.length];
   }
-  return Object.entries(options as Record<string, string | number | boolean | readonly string[] | undefined>)
-    .filter(([, value]) => value !== undefined)
-    .map(([name, value]) => [
-      name.replace(/[A-Z]/g, (capital) => `_${capital.toLowerCase()}`),
-      String(typeof value === "boolean" ? Number(value) : value),
-    ]);
 }
 
 export function bytesOf(given: Uint8Array | ArrayBuffer, what: string): Uint8Array {

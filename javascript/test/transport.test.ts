@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, mock, test, type TestContext } from "node:test";
+import { gzipSync } from "node:zlib";
 import { type Filter, open, type Options } from "driftway-audit";
 import { CASES, fileOf } from "./vectors.js";
 
@@ -131,6 +132,65 @@ await test("no mistake loosens a filter or widens the sources", async (context) 
   }
   await assert.rejects(open("checkpoint.bin" as never, { state: null }), { code: "BAD_ARGUMENT" });
   await assert.rejects(open(VERDICT, { state: null }), { code: "BAD_FILE" });
+});
+
+await test("settings count however an object has them", async (context) => {
+  const url = await mirror(context, honest);
+  class Settings {
+    state = null;
+    proxied = true;
+    #requests = 0;
+    get from(): string {
+      return url;
+    }
+    fetch(...request: Parameters<typeof fetch>): Promise<Response> {
+      ++this.#requests;
+      return fetch(...request);
+    }
+    count(): number {
+      return this.#requests;
+    }
+  }
+  const settings = new Settings();
+  const asking = await open(CHECKPOINT, settings);
+  await asking.refresh();
+  assert.equal(settings.count(), 1);
+  class Wishes {
+    #home = "IS";
+    get country(): string {
+      return this.#home;
+    }
+  }
+  const hidden = Object.defineProperty({}, "country", { value: "IS" });
+  const computed = new Proxy({}, { get: (_, name) => (name === "country" ? "IS" : undefined) });
+  for (const filter of [new Wishes(), Object.create({ country: "IS" }) as Filter, hidden, computed]) {
+    assert.equal(asking.choose(filter).count, 8);
+  }
+  assert.throws(() => asking.choose(Object.create({ countries: "IS" }) as Filter), { code: "BAD_ARGUMENT" });
+  await assert.rejects(client({ proxied: true }), { code: "BAD_ARGUMENT" });
+});
+
+await test("stacked codings are refused through an app's own fetch too, and one gzip is not", async (context) => {
+  const coded = (codings: string, body: Buffer) =>
+    mirror(context, (_, response) => response.writeHead(200, { "Content-Encoding": codings }).end(body));
+  const own: typeof fetch = (url, init) => fetch(url, init);
+  await (await client({ from: await coded("gzip", gzipSync(VERDICT)), fetch: own })).refresh();
+  const twice = await coded("gzip, gzip", gzipSync(gzipSync(VERDICT)));
+  for (const from of [twice, await coded(Array(6).fill("gzip").join(), Buffer.alloc(20_000))]) {
+    await assert.rejects((await client({ from, fetch: own })).refresh(), { message: /coding that was not asked for/ });
+  }
+});
+
+await test("a follower goes on after its clock is set back", async (context) => {
+  const [now, control] = [Date.now(), new AbortController()];
+  const wall = context.mock.method(Date, "now", () => now + 1e9).mock;
+  const following = (await client({ from: await mirror(context, honest) })).follow({ signal: control.signal });
+  assert.ok((await following.next()).value);
+  wall.restore();
+  const later = performance.now() + 3_600_000;
+  context.mock.method(performance, "now", () => later);
+  setTimeout(() => control.abort(), 60_000).unref();
+  assert.equal((await following.next()).done, false);
 });
 
 await test("nothing goes around a proxy variable, or to an onion, but by the caller's own fetch", async (context) => {

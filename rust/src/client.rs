@@ -1,13 +1,15 @@
 //! Carries out what the core asks for. Every check, and every choice of a mirror or a relay, is the core's.
 
+use crate::core::Core;
 use crate::download::Downloads;
 use crate::ffi::{self, switch, unix_ms};
 use crate::{Choice, Code, Error, Filter, Http, state};
-use std::ffi::{CString, c_int};
+use std::ffi::CString;
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
-use std::{io, ptr};
+use std::{io, ptr, thread};
 
 /// How a [`Client`] finds verdicts.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,43 +28,26 @@ pub struct Options<'a> {
     pub clock: Option<fn() -> SystemTime>,
 }
 
-struct Core {
-    handle: *mut ffi::Client,
-    /// Why the last refresh could not be saved. Its verdict is not used then, since the next run could be set back.
-    unsaved: Option<Error>,
+/// For so long `choose` waits for a new verdict to be saved.
+const USUAL_SAVE: Duration = Duration::from_secs(5);
+
+/// A verdict is used only once it is saved, or the next run could be set back.
+enum Saving {
+    Done,
+    Since(Instant),
+    Failed(Error),
 }
 
-// SAFETY: the library lets any thread use a client, one at a time.
-unsafe impl Send for Core {}
-
-impl Core {
-    fn check(&self, code: c_int) -> Result<(), Error> {
-        // SAFETY: the handle lives as long as `self`, and the text is copied at once.
-        let message = || unsafe { ffi::string_of(ffi::driftway_error(self.handle)) };
-        if code == 0 { Ok(()) } else { Err(Error::numbered(code, message())) }
-    }
-
-    fn resume(&mut self, kept: Option<Vec<u8>>, now: i64) -> io::Result<()> {
-        let Some(kept) = kept else { return Ok(()) };
-        // SAFETY: the pointer and the size are one slice's.
-        self.check(unsafe { ffi::driftway_resume_bytes(self.handle, kept.as_ptr(), kept.len(), now) })
-            .map_err(io::Error::other)
-    }
-
-    fn saved(&mut self) -> io::Result<Vec<u8>> {
-        let mut state = ffi::Bytes { data: ptr::null(), size: 0 };
-        // SAFETY: on success the bytes last until the next call, and they are copied before that.
-        unsafe {
-            self.check(ffi::driftway_save(self.handle, &mut state)).map_err(io::Error::other)?;
-            Ok(std::slice::from_raw_parts(state.data, state.size).to_vec())
-        }
-    }
+struct Held {
+    core: Core,
+    saving: Saving,
 }
 
-impl Drop for Core {
-    fn drop(&mut self) {
-        // SAFETY: it has no other owner.
-        unsafe { ffi::driftway_free(self.handle) }
+impl Deref for Held {
+    type Target = Core;
+
+    fn deref(&self) -> &Core {
+        &self.core
     }
 }
 
@@ -72,7 +57,10 @@ fn bad_state(path: &Path, cause: io::Error) -> Error {
 
 /// Holds the latest verdict that it has checked. Threads may share it, and choose while another refreshes.
 pub struct Client {
-    core: Mutex<Core>,
+    /// Never held over a download or a file.
+    core: Mutex<Held>,
+    saved: Condvar,
+    opened_at: Instant,
     refreshing: Mutex<()>,
     state: Option<PathBuf>,
     http: Arc<dyn Http>,
@@ -85,8 +73,7 @@ impl Client {
     /// `state` is the file that refuses a rollback and keeps the checkpoint young. With none, nothing outlasts the
     /// client.
     pub fn open(checkpoint: &[u8], state: Option<&Path>, http: impl Http, options: Options) -> Result<Self, Error> {
-        let mut core = Core { handle: ffi::driftway_new(), unsaved: None };
-        assert!(!core.handle.is_null(), "memory has run out");
+        let core = Core::new();
         // An empty list goes on as an empty value, which is refused: it must not come to mean any mirror at all.
         let named = options.from.map_or(&[][..], |urls| if urls.is_empty() { &[""] } else { urls });
         let settings = named.iter().map(|&url| (c"from", Some(url.into()))).chain([
@@ -102,25 +89,39 @@ impl Client {
             })?;
             core.check(ffi::driftway_load_bytes(core.handle, checkpoint.as_ptr(), checkpoint.len()))?;
         }
+        // An onion shows that the user means Tor, and so would not have the other sources asked directly.
+        named
+            .iter()
+            .try_for_each(|url| http.may_get(url))
+            .map_err(|cause| Error::new(Code::BadArgument, cause.to_string()))?;
         let clock = options.clock.unwrap_or(SystemTime::now);
         if let Some(path) = state {
-            let resumed = state::read(path).and_then(|kept| core.resume(kept, unix_ms(clock()) / 1000));
+            let own =
+                core.state_suffix().and_then(|suffix| state::own_path(path, &suffix, |kept| core.is_foreign(kept)));
+            let resumed = own.and_then(|own| core.resume(state::read(&own)?, unix_ms(clock()) / 1000));
             resumed.map_err(|cause| bad_state(path, cause))?;
         }
-        let (core, state) = (Mutex::new(core), state.map(Into::into));
-        Ok(Self { core, refreshing: Mutex::default(), state, http: Arc::new(http), clock })
+        let (core, state) = (Mutex::new(Held { core, saving: Saving::Done }), state.map(Into::into));
+        Ok(Self {
+            core,
+            saved: Condvar::new(),
+            opened_at: Instant::now(),
+            refreshing: Mutex::default(),
+            state,
+            http: Arc::new(http),
+            clock,
+        })
     }
 
     /// Gets the current verdict, and saves the state. It fails unless the client then has a verdict that it may use.
     pub fn refresh(&self) -> Result<(), Error> {
         let _alone = self.refreshing.lock().unwrap();
         let mut downloads = Downloads::new(self.http.clone());
-        let start = Instant::now();
         let mut core = self.core();
         // SAFETY: the handle is locked.
         core.check(unsafe { ffi::driftway_begin_refresh(core.handle, &ffi::entropy()) })?;
         let outcome = loop {
-            match self.step(&core, &mut downloads, start) {
+            match self.step(&core, &mut downloads) {
                 Ok(Some(time)) => {
                     drop(core);
                     let ended = downloads.wait(time);
@@ -138,7 +139,8 @@ impl Client {
                 over => break over.map(drop),
             }
         };
-        self.save(&mut core).and(outcome)
+        drop(downloads);
+        self.save(core).and(outcome)
     }
 
     /// What the user should know of the last refresh, such as mirrors that lied, or a restart of the network.
@@ -149,7 +151,7 @@ impl Client {
     }
 
     /// How long to wait for the next refresh. Ask once after each, also one that failed: the time is drawn anew at each
-    /// call, since a fixed minute would mark you.
+    /// call, since a fixed minute would mark you. A plain sleep does not count a suspend, as [`Self::await_refresh`] does.
     pub fn plan_refresh(&self) -> Result<Duration, Error> {
         let (core, now, mut when) = (self.core(), self.now(), 0);
         // SAFETY: the handle is locked.
@@ -157,11 +159,26 @@ impl Client {
         Ok(Duration::from_secs((when - now).try_into().unwrap_or(0)))
     }
 
+    /// Sleeps until the next refresh is due, by either clock.
+    pub fn await_refresh(&self) -> Result<(), Error> {
+        loop {
+            let (core, now_ms, mut ms) = (self.core(), unix_ms((self.clock)()), 0);
+            // SAFETY: the handle is locked.
+            core.check(unsafe {
+                ffi::driftway_sleep_before_refresh(core.handle, &ffi::entropy(), now_ms, self.steady_ms(), &mut ms)
+            })?;
+            drop(core);
+            if ms == 0 {
+                return Ok(());
+            }
+            thread::sleep(Duration::from_millis(ms.into()));
+        }
+    }
+
     /// The relays that pass, without waiting for a download. It fails if there are none, or no valid verdict: use no
     /// relay then.
     pub fn choose(&self, filter: Filter) -> Result<Choice, Error> {
-        let (core, mut choice) = (self.core(), ptr::null());
-        core.unsaved.clone().map_or(Ok(()), Err)?;
+        let (core, mut choice) = (self.saved_core()?, ptr::null());
         // SAFETY: the handle is locked, and on success the choice is ours.
         unsafe {
             ffi::with_settings(filter.settings(), |array, count| {
@@ -172,14 +189,14 @@ impl Client {
     }
 
     /// Starts and drops downloads, until the core says for how long to wait, or that it is done.
-    fn step(&self, core: &Core, downloads: &mut Downloads, start: Instant) -> Result<Option<Duration>, Error> {
+    fn step(&self, core: &Core, downloads: &mut Downloads) -> Result<Option<Duration>, Error> {
         loop {
             // SAFETY: the handle is locked, and the action is read before the next step.
             unsafe {
-                for (number, bytes) in downloads.progress() {
-                    core.check(ffi::driftway_progress(core.handle, number, bytes, -1))?;
+                for (number, bytes, stated) in downloads.progress() {
+                    core.check(ffi::driftway_progress(core.handle, number, bytes, stated))?;
                 }
-                let (steady_ms, mut action) = (start.elapsed().as_millis() as i64, ptr::null());
+                let (steady_ms, mut action) = (self.steady_ms(), ptr::null());
                 core.check(ffi::driftway_step(core.handle, unix_ms((self.clock)()), steady_ms, &mut action))?;
                 let ffi::Action { kind, download, url, most_bytes, wait_ms } = *action;
                 match kind {
@@ -193,15 +210,41 @@ impl Client {
     }
 
     /// Takes in what other runs have saved meanwhile, so that none is ever set back.
-    fn save(&self, core: &mut Core) -> Result<(), Error> {
+    fn save(&self, mut core: MutexGuard<'_, Held>) -> Result<(), Error> {
         let Some(path) = &self.state else { return Ok(()) };
-        let saved = state::update(path, |kept| core.resume(kept, self.now()).and_then(|()| core.saved()));
-        core.unsaved = saved.err().map(|cause| bad_state(path, cause));
-        core.unsaved.clone().map_or(Ok(()), Err)
+        core.saving = Saving::Since(Instant::now());
+        let suffix = core.state_suffix();
+        drop(core);
+        let own = suffix.and_then(|suffix| state::own_path(path, &suffix, |kept| self.core().is_foreign(kept)));
+        let merge = |kept| {
+            let core = self.core();
+            core.resume(kept, self.now()).and_then(|()| core.saved())
+        };
+        let saved = own.and_then(|own| state::update(&own, merge)).map_err(|cause| bad_state(path, cause));
+        self.core().saving = saved.clone().map_or_else(Saving::Failed, |()| Saving::Done);
+        self.saved.notify_all();
+        saved
     }
 
-    fn core(&self) -> MutexGuard<'_, Core> {
+    fn saved_core(&self) -> Result<MutexGuard<'_, Held>, Error> {
+        let mut core = self.core();
+        loop {
+            let left = match &core.saving {
+                Saving::Done => return Ok(core),
+                Saving::Failed(error) => return Err(error.clone()),
+                Saving::Since(start) => USUAL_SAVE.checked_sub(start.elapsed()),
+            };
+            let waits = || Error::new(Code::BadFile, "the state is not saved yet: another run or the disk holds it up");
+            core = self.saved.wait_timeout(core, left.ok_or_else(waits)?).unwrap().0;
+        }
+    }
+
+    fn core(&self) -> MutexGuard<'_, Held> {
         self.core.lock().unwrap()
+    }
+
+    fn steady_ms(&self) -> i64 {
+        self.opened_at.elapsed().as_millis() as i64
     }
 
     fn now(&self) -> i64 {

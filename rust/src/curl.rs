@@ -1,6 +1,19 @@
+use crate::core::Core;
 use crate::{Answer, Http};
-use std::io::{self, Write};
-use std::process::{Command, Stdio};
+use std::ffi::{c_int, c_ulong};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
+use std::thread;
+use std::time::Duration;
+
+const LARGEST_HEADERS_BYTES: u64 = 64 << 10;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+
+unsafe extern "C" {
+    fn prctl(option: c_int, ...) -> c_int;
+}
 
 /// Downloads by running the program `curl`, 7.84 or later, for a caller that has no HTTP client.
 ///
@@ -15,74 +28,137 @@ pub enum Curl {
     Through(String),
 }
 
-fn check_may_go_direct(url: &str) -> io::Result<()> {
-    let authority = url.split(['/', '?', '#']).nth(2).unwrap_or_default().rsplit('@').next().unwrap_or_default();
-    let host = authority.rsplit_once(':').filter(|_| !authority.ends_with(']')).map_or(authority, |(host, _)| host);
-    let host = host.trim_matches(['[', ']', '.']).to_lowercase();
-    if host.ends_with(".onion") {
-        return Err(io::Error::other(format!("{host} needs Tor as the proxy, so nothing was sent")));
-    }
-    let is_loopback = host == "localhost" || host.parse().is_ok_and(|address: std::net::IpAddr| address.is_loopback());
-    if is_loopback || std::env::var("no_proxy").or_else(|_| std::env::var("NO_PROXY")).is_ok_and(|hosts| hosts == "*") {
-        return Ok(());
-    }
-    let schemes = ["http", "https", "all", "socks", "socks4", "socks5", "ftp"];
-    for (name, value) in std::env::vars_os() {
-        let name = name.to_string_lossy();
-        if !value.is_empty() && schemes.iter().any(|scheme| name.eq_ignore_ascii_case(&format!("{scheme}_proxy"))) {
-            return Err(io::Error::other(format!(
-                "it would go around the proxy that {name} names, so nothing was sent"
-            )));
-        }
-    }
-    Ok(())
-}
-
 fn quoted(text: &str) -> String {
     format!("\"{}\"", text.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n"))
 }
 
+/// What curl prints, which ends when the download is no longer wanted, though curl is silent.
+struct Output<'a> {
+    pieces: Receiver<Vec<u8>>,
+    piece: io::Cursor<Vec<u8>>,
+    body: &'a mut dyn Write,
+}
+
+impl<'a> Output<'a> {
+    fn of(mut printed: ChildStdout, body: &'a mut dyn Write) -> io::Result<Self> {
+        let (sender, pieces) = sync_channel(1);
+        thread::Builder::new().spawn(move || {
+            let mut buffer = [0; 1 << 16];
+            while printed.read(&mut buffer).is_ok_and(|size| size > 0 && sender.send(buffer[..size].to_vec()).is_ok()) {
+            }
+        })?;
+        Ok(Self { pieces, piece: io::Cursor::default(), body })
+    }
+}
+
+impl Read for Output<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.piece.fill_buf()?.is_empty() {
+            self.body.flush()?;
+            match self.pieces.recv_timeout(BETWEEN_LOOKS) {
+                Ok(piece) => self.piece = io::Cursor::new(piece),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        self.piece.read(buffer)
+    }
+}
+
+/// Reads up to the body, or to the end if there was no answer, whose status is then 0.
+fn read_head(output: impl BufRead, stated: &dyn Fn(u64)) -> io::Result<Answer> {
+    let mut answer = Answer::default();
+    let mut head = output.take(LARGEST_HEADERS_BYTES);
+    for line in head.by_ref().split(b'\n') {
+        let line = String::from_utf8_lossy(&line?).to_lowercase();
+        let (name, value) = line.split_once([':', ' ']).map_or((line.trim(), ""), |(name, value)| (name, value.trim()));
+        match name {
+            "" if answer.status >= 200 => return Ok(answer),
+            "" => answer = Answer::default(),
+            _ if answer.status == 0 => answer.status = value.get(..3).and_then(|code| code.parse().ok()).unwrap_or(0),
+            "retry-after" => answer.retry_after = Some(value.into()),
+            "content-length" => value.parse().map_or((), stated),
+            // Some releases of curl undo these unasked, and check no timeout meanwhile.
+            "content-encoding" | "transfer-encoding" if !["", "identity", "chunked"].contains(&value) => {
+                return Err(io::Error::other("it comes in a coding that was not asked for"));
+            }
+            _ => {}
+        }
+    }
+    if head.limit() == 0 { Err(io::Error::other("its headers are too long")) } else { Ok(Answer::default()) }
+}
+
+fn start(url: &str, proxy: &str) -> io::Result<Child> {
+    const PR_SET_PDEATHSIG: c_int = 1;
+    const SIGKILL: c_ulong = 9;
+    let mut command = Command::new("curl");
+    command
+        .args(["--disable", "--silent", "--globoff", "--proto", "=http,https", "--no-buffer", "--dump-header", "-"])
+        .args(["--suppress-connect-headers", "--user-agent", "", "--noproxy", "", "--config", "-"])
+        .args(["--connect-timeout", "60", "--speed-time", "60", "--max-time", "900"])
+        .args(["--write-out", "%{stderr}%{errormsg}"])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
+    // SAFETY: it is one system call, by which curl ends with this thread, and so with the program.
+    unsafe {
+        command
+            .pre_exec(|| if prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 { Ok(()) } else { Err(io::Error::last_os_error()) });
+    }
+    let mut curl = command.spawn().map_err(|error| io::Error::other(format!("curl cannot be run: {error}")))?;
+    // Not as arguments, which other users can read. Either may hold a password. If curl has ended, it says why.
+    write!(curl.stdin.take().unwrap(), "url = {}\nproxy = {}\n", quoted(url), quoted(proxy)).ok();
+    Ok(curl)
+}
+
+fn run(url: &str, proxy: &str, body: &mut dyn Write, stated: &dyn Fn(u64)) -> io::Result<Answer> {
+    let mut curl = start(url, proxy)?;
+    let copied = Output::of(curl.stdout.take().unwrap(), body).and_then(|output| {
+        let mut output = BufReader::new(output);
+        let answer = read_head(&mut output, stated)?;
+        loop {
+            let piece = output.fill_buf()?.to_vec();
+            if piece.is_empty() {
+                return Ok(answer);
+            }
+            output.consume(piece.len());
+            output.get_mut().body.write_all(&piece)?;
+        }
+    });
+    if copied.is_err() {
+        curl.kill()?;
+    }
+    let ended = curl.wait_with_output()?;
+    let answer = copied?;
+    if ended.status.success() {
+        Ok(answer)
+    } else {
+        Err(io::Error::other(String::from_utf8_lossy(&ended.stderr).trim()))
+    }
+}
+
 impl Http for Curl {
     fn get(&self, url: &str, body: &mut dyn Write) -> io::Result<Answer> {
-        let proxy = match self {
-            Self::Direct => check_may_go_direct(url).map(|()| "")?,
-            // With any other scheme, curl would ask the DNS itself. With an empty address, it would use no proxy.
-            Self::Through(proxy) => match proxy.split_once("://") {
-                Some(("socks5h" | "socks4a" | "http" | "https", _)) => proxy,
-                _ => {
-                    return Err(io::Error::other(
-                        "the proxy must start with socks5h://, socks4a://, http:// or https://",
-                    ));
-                }
-            },
+        self.get_stating_size(url, body, &|_| ())
+    }
+
+    fn may_get(&self, url: &str) -> io::Result<()> {
+        if matches!(self, Self::Direct) { Core::new().check_direct(url) } else { Ok(()) }
+    }
+
+    fn get_stating_size(&self, url: &str, body: &mut dyn Write, stated: &dyn Fn(u64)) -> io::Result<Answer> {
+        let Self::Through(proxy) = self else {
+            return self.may_get(url).and_then(|()| run(url, "", body, stated));
         };
-        let mut curl = Command::new("curl")
-            .args(["--disable", "--silent", "--globoff", "--proto", "=http,https", "--no-buffer", "--compressed"])
-            .args(["--user-agent", "", "--noproxy", "", "--config", "-"])
-            .args(["--connect-timeout", "60", "--speed-time", "60", "--max-time", "900"])
-            .args(["--write-out", "%{stderr}%{response_code}\n%{errormsg}\n%header{retry-after}"])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .spawn()
-            .map_err(|error| io::Error::other(format!("curl cannot be run: {error}")))?;
-        // Not as arguments, which other users can read. Either may hold a password.
-        let settings = format!("url = {}\nproxy = {}\n", quoted(url), quoted(proxy));
-        let asked = curl.stdin.take().unwrap().write_all(settings.as_bytes());
-        let copied = asked.and_then(|()| io::copy(&mut curl.stdout.take().unwrap(), body));
-        if copied.is_err() {
-            curl.kill()?;
-        }
-        let ended = curl.wait_with_output()?;
-        copied?;
-        let words = String::from_utf8_lossy(&ended.stderr);
-        match words.splitn(3, '\n').collect::<Vec<_>>()[..] {
-            [status, _, retry_after] if ended.status.success() => Ok(Answer {
-                status: status.parse().map_err(io::Error::other)?,
-                retry_after: Some(retry_after.into()).filter(|_| !retry_after.is_empty()),
-            }),
-            [_, cause, _] => Err(io::Error::other(cause)),
-            _ => Err(io::Error::other(format!("curl failed: {words}"))),
-        }
+        // With any other scheme, curl would ask the DNS itself. With an empty address, it would use no proxy.
+        let Some((scheme @ ("socks5h" | "socks4a" | "http" | "https"), address)) = proxy.split_once("://") else {
+            return Err(io::Error::other("the proxy must start with socks5h://, socks4a://, http:// or https://"));
+        };
+        run(url, proxy, body, stated).or_else(|error| {
+            // Reply 2 is "not allowed". Tor's SafeSocks says that of an address, but takes it as a name by SOCKS4a.
+            let words = error.to_string();
+            let wants_name = scheme == "socks5h" && words.contains("SOCKS5") && words.ends_with("(2)");
+            if wants_name { run(url, &format!("socks4a://{address}"), body, stated).or(Err(error)) } else { Err(error) }
+        })
     }
 }

@@ -22,8 +22,20 @@ pub trait Http: Send + Sync + 'static {
     /// Writes the body to `body` as it comes, whatever the status, and gives up if that fails. It must follow no
     /// redirect and send no cookie.
     ///
-    /// Each call has a thread of its own. A refresh does not wait for one that hangs, but only your timeout ends it.
+    /// Each call has a thread of its own. A refresh does not wait for one that hangs, but only you can end it:
+    /// `body.flush()` fails once the download is no longer wanted. Undo no content coding, or at most one gzip, since a
+    /// few stacked ones can take an hour.
     fn get(&self, url: &str, body: &mut dyn Write) -> io::Result<Answer>;
+
+    /// The same, and it gives `stated` the `Content-Length` once it knows that. On a slow line that saves downloads.
+    fn get_stating_size(&self, url: &str, body: &mut dyn Write, _stated: &dyn Fn(u64)) -> io::Result<Answer> {
+        self.get(url, body)
+    }
+
+    /// Fails if `get` would refuse to send this. A client does not open with such a URL among its sources.
+    fn may_get(&self, _url: &str) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl<Get: Fn(&str, &mut dyn Write) -> io::Result<Answer> + Send + Sync + 'static> Http for Get {
@@ -32,15 +44,28 @@ impl<Get: Fn(&str, &mut dyn Write) -> io::Result<Answer> + Send + Sync + 'static
     }
 }
 
+#[derive(Default)]
+struct Received {
+    bytes: Vec<u8>,
+    stated_bytes: Option<i64>,
+}
+
+#[derive(Clone)]
 struct Body {
-    bytes: Weak<Mutex<Vec<u8>>>,
+    received: Weak<Mutex<Received>>,
     most_bytes: usize,
+}
+
+impl Body {
+    fn received(&self) -> io::Result<Arc<Mutex<Received>>> {
+        self.received.upgrade().ok_or_else(|| io::Error::other("the download was dropped"))
+    }
 }
 
 impl Write for Body {
     fn write(&mut self, more: &[u8]) -> io::Result<usize> {
-        let bytes = self.bytes.upgrade().ok_or_else(|| io::Error::other("the download was dropped"))?;
-        let mut bytes = bytes.lock().unwrap();
+        let received = self.received()?;
+        let bytes = &mut received.lock().unwrap().bytes;
         if bytes.len() + more.len() > self.most_bytes {
             return Err(io::Error::other(format!("its answer is longer than {} bytes", self.most_bytes)));
         }
@@ -48,7 +73,7 @@ impl Write for Body {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        self.received().map(drop)
     }
 }
 
@@ -56,7 +81,7 @@ type Ending = (u32, io::Result<Answer>);
 
 pub struct Downloads {
     http: Arc<dyn Http>,
-    bodies: HashMap<u32, Arc<Mutex<Vec<u8>>>>,
+    bodies: HashMap<u32, Arc<Mutex<Received>>>,
     endings: (Sender<Ending>, Receiver<Ending>),
 }
 
@@ -66,10 +91,15 @@ impl Downloads {
     }
 
     pub fn start(&mut self, number: u32, url: String, most_bytes: usize) {
-        let mut body = Body { bytes: Arc::downgrade(self.bodies.entry(number).or_default()), most_bytes };
+        let body = Body { received: Arc::downgrade(self.bodies.entry(number).or_default()), most_bytes };
         let (http, ended) = (self.http.clone(), self.endings.0.clone());
         let run = move || {
-            let answer = catch_unwind(AssertUnwindSafe(|| http.get(&url, &mut body)));
+            let stated = |bytes: u64| {
+                if let Ok(received) = body.received() {
+                    received.lock().unwrap().stated_bytes = bytes.try_into().ok();
+                }
+            };
+            let answer = catch_unwind(AssertUnwindSafe(|| http.get_stating_size(&url, &mut body.clone(), &stated)));
             ended.send((number, answer.unwrap_or_else(|_| Err(io::Error::other("the download panicked"))))).ok();
         };
         if let Err(error) = thread::Builder::new().spawn(run) {
@@ -81,15 +111,18 @@ impl Downloads {
         self.bodies.remove(&number);
     }
 
-    /// The bytes so far of each that runs.
-    pub fn progress(&self) -> impl Iterator<Item = (u32, usize)> {
-        self.bodies.iter().map(|(&number, body)| (number, body.lock().unwrap().len()))
+    /// The bytes so far of each that runs, and its stated size or -1.
+    pub fn progress(&self) -> impl Iterator<Item = (u32, usize, i64)> {
+        self.bodies.iter().map(|(&number, body)| {
+            let received = body.lock().unwrap();
+            (number, received.bytes.len(), received.stated_bytes.unwrap_or(-1))
+        })
     }
 
     /// The next to end within that time, with its body. If it had no whole answer, that has status 0 and the cause.
     pub fn wait(&mut self, time: Duration) -> Option<(u32, Answer, Vec<u8>)> {
         let (number, answer) = self.endings.1.recv_timeout(time).ok()?;
-        let body = std::mem::take(&mut *self.bodies.remove(&number)?.lock().unwrap());
+        let body = std::mem::take(&mut self.bodies.remove(&number)?.lock().unwrap().bytes);
         Some(match answer {
             Ok(answer) => (number, answer, body),
             Err(error) => (number, Answer::default(), error.to_string().into_bytes()),

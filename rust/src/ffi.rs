@@ -87,6 +87,19 @@ unsafe extern "C" {
     pub fn driftway_load_bytes(client: *mut Client, trusted: *const u8, size: usize) -> c_int;
     pub fn driftway_resume_bytes(client: *mut Client, state: *const u8, size: usize, now: i64) -> c_int;
     pub fn driftway_save(client: *mut Client, state: &mut Bytes) -> c_int;
+    pub fn driftway_state_suffix(client: *mut Client, suffix: &mut *const c_char) -> c_int;
+    pub fn driftway_is_foreign_state(
+        client: *mut Client,
+        state: *const u8,
+        size: usize,
+        is_foreign: &mut c_int,
+    ) -> c_int;
+    pub fn driftway_check_direct(
+        client: *mut Client,
+        url: *const c_char,
+        environment: *const *const c_char,
+        count: usize,
+    ) -> c_int;
     pub fn driftway_begin_refresh(client: *mut Client, entropy: &Entropy) -> c_int;
     pub fn driftway_step(client: *mut Client, now_ms: i64, steady_ms: i64, action: &mut *const Action) -> c_int;
     pub fn driftway_progress(client: *mut Client, download: u32, received: usize, stated: i64) -> c_int;
@@ -100,6 +113,13 @@ unsafe extern "C" {
     ) -> c_int;
     pub fn driftway_notices(client: *const Client) -> *const c_char;
     pub fn driftway_plan_refresh(client: *mut Client, entropy: &Entropy, now: i64, when: &mut i64) -> c_int;
+    pub fn driftway_sleep_before_refresh(
+        client: *mut Client,
+        entropy: &Entropy,
+        now_ms: i64,
+        steady_ms: i64,
+        sleep_ms: &mut u32,
+    ) -> c_int;
     pub fn driftway_choose_at(
         client: *mut Client,
         settings: *const Setting,

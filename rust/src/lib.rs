@@ -2,6 +2,7 @@
 
 mod choice;
 mod client;
+mod core;
 mod curl;
 mod download;
 mod error;

@@ -4,11 +4,13 @@ mod cases;
 
 use cases::{NOW, cases, clock, file};
 use driftway_audit::{Client, Code, Curl, Error, Filter, Http, Options};
+use std::cell::Cell;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
 use std::sync::mpsc::channel;
+use std::time::Duration;
 use std::{env, fs, thread};
 
 fn value_of(verb: &str) -> String {
@@ -104,6 +106,64 @@ fn a_verdict_is_used_only_once_it_is_saved() {
     fs::write(state, "damaged").unwrap();
     assert_eq!(open(from, Some(state), Curl::Direct).err().unwrap().code, Code::BadFile);
     assert_eq!(open(&[], None, Curl::Direct).err().unwrap().code, Code::BadArgument);
+}
+
+#[test]
+fn a_choice_does_not_hang_while_another_run_holds_the_state() {
+    let state = &Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("held-{}", std::process::id()));
+    let lock = fs::File::create(state.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    let client = &open(&[&mirror(honestly)], Some(state), Curl::Direct).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            NOW.set(value_of("now").parse().unwrap());
+            while client.choose(Filter::default()).map_or_else(|error| error.code != Code::BadFile, |_| true) {
+                thread::sleep(Duration::from_millis(10));
+            }
+            lock.unlock().unwrap();
+        });
+        client.refresh().unwrap();
+    });
+    client.choose(Filter::default()).unwrap();
+}
+
+#[test]
+fn curl_states_the_size_and_ends_once_its_download_is_dropped() {
+    struct DroppedOnceStated<'a>(&'a Cell<u64>);
+    impl Write for DroppedOnceStated<'_> {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            Ok(bytes.len())
+        }
+        fn flush(&mut self) -> io::Result<()> {
+            if self.0.get() == 0 { Ok(()) } else { Err(io::Error::other("dropped")) }
+        }
+    }
+    let stalls = mirror(|_, stream| {
+        stream.write_all(b"HTTP/1.1 103 Early\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 70\r\n\r\n")?;
+        io::copy(stream, &mut io::sink()).map(drop)
+    });
+    let size = Cell::new(0);
+    let error = Curl::Direct.get_stating_size(&stalls, &mut DroppedOnceStated(&size), &|bytes| size.set(bytes));
+    assert_eq!((size.get(), error.unwrap_err().to_string()), (70, "dropped".into()));
+}
+
+/// As a Tor with SafeSocks.
+#[test]
+fn a_socks_proxy_that_refuses_an_address_gets_it_as_a_name() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy = format!("socks5h://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        let refusal: [&[u8]; 2] = [b"\x05\0", b"\x05\x02\0\x01\0\0\0\0\0\0"];
+        for (stream, replies) in listener.incoming().zip([refusal, [b"\0\x5a\0\0\0\0\0\0", b"HTTP/1.0 204 -\r\n\r\n"]])
+        {
+            let mut stream = stream.unwrap();
+            for reply in replies {
+                assert!(io::Read::read(&mut stream, &mut [0; 4096]).unwrap() > 0);
+                stream.write_all(reply).unwrap();
+            }
+        }
+    });
+    assert_eq!(Curl::Through(proxy).get("http://127.0.0.1:1/", &mut io::sink()).unwrap().status, 204);
 }
 
 #[test]

@@ -93,7 +93,7 @@ int driftway_visit_choice(const driftway_choice* choice, size_t first, size_t co
 const driftway_relay* driftway_pick_relay(const driftway_choice* choice);
 
 /* CLIENTS, as in driftway_core.h. The static library's own HTTP reaches only plain mirrors, by their addresses. It
- * fails if a proxy or a proxy variable is set: give it a `download` then, or refresh step by step. */
+ * fails rather than go around a proxy or a proxy variable: give it a `download` then, or refresh step by step. */
 
 /* Asks the mirrors that the checkpoint or the last verdict names, in a random order, until one gives the current
  * verdict. It gives up after four minutes, or up to twenty if mirrors fill a slow line with junk.

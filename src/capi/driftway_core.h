@@ -119,7 +119,7 @@ const char* driftway_error(const driftway_client* client); /* Lasts until the ne
  *   https_only     A switch, for browsers: of the network's mirrors, ask only those that the checkpoint names by URL.
  *   proxied        A switch: the caller's downloads take a proxy or a circuit, so sound mirrors are slower.
  *   timeout        Seconds that a source may stall, 20 by default. A whole refresh may take twelve times that,
- *                  or up to sixty if mirrors fill a slow line with junk.
+ *                  or up to sixty if mirrors fill a slow line with junk. The next after that gets 15 minutes more.
  *   allow_expired  Hours, up to 24, for which to go on with an expired verdict if no source has a later one. */
 int driftway_configure(driftway_client* client, const driftway_setting* settings, size_t setting_count);
 
@@ -139,6 +139,16 @@ int driftway_save(driftway_client* client, driftway_bytes* state);
 /* The same two, for languages that pass no struct by value. */
 int driftway_load_bytes(driftway_client* client, const uint8_t* trusted, size_t size);
 int driftway_resume_bytes(driftway_client* client, const uint8_t* state, size_t size, int64_t now);
+
+/* After a new launch, the kept state is another network's, and neither may be lost. So a client's state is under the
+ * usual name with this suffix if there is one there, or if the one under the usual name is foreign.
+ * `suffix` lasts until the next call with this client. The second fails if the state is damaged. */
+int driftway_state_suffix(driftway_client* client, const char** suffix);
+int driftway_is_foreign_state(driftway_client* client, const uint8_t* state, size_t size, int* is_foreign);
+
+/* Ask this before each download that takes no proxy. `environment` is the process's, each as NAME=VALUE.
+ * DRIFTWAY_BAD_ARGUMENT: the user has named a proxy there. DRIFTWAY_FAILED: only this URL needs one, being an onion. */
+int driftway_check_direct(driftway_client* client, const char* url, const char* const* environment, size_t count);
 
 /* A REFRESH, STEP BY STEP. Begin it, and call driftway_step until that fails or says DRIFTWAY_DONE. The client draws
  * the mirrors, asks a second beside a slow one, gives up on those that stall, and renews a checkpoint that is too old.
@@ -165,6 +175,11 @@ const char* driftway_notices(const driftway_client* client);
 
 /* When to refresh next. Ask once after each refresh, also one that failed: the time is drawn anew at each call. */
 int driftway_plan_refresh(driftway_client* client, const uint8_t* entropy, int64_t now, int64_t* when);
+
+/* The same for a loop, which sleeps for `sleep_ms` and asks again, and refreshes once that is 0. It goes by both
+ * clocks, so neither a suspend nor a clock that is set back can put the refresh off. */
+int driftway_sleep_before_refresh(driftway_client* client, const uint8_t* entropy, int64_t now_ms, int64_t steady_ms,
+                                  uint32_t* sleep_ms);
 
 /* CHOOSING. This and the next fail if there is no verdict, or it has expired. */
 int driftway_summarize(driftway_client* client, int64_t now, driftway_summary* summary);

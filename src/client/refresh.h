@@ -6,6 +6,9 @@
 
 namespace driftway::client {
 
+// After a refresh that ran out of time. Or a client on a slow line would never get its first verdict.
+inline constexpr std::chrono::minutes kMoreForSlowLine{15};
+
 // Where a client asks, and what it will take.
 struct RefreshOptions {
   std::vector<std::string> sources;  // None: the mirrors that the client knows.
@@ -57,5 +60,23 @@ bool leads_to(const Checkpoint& start, const Checkpoint& later, std::span<const 
 // A time within the next verdict's epoch, or sooner if the client has no valid one. It is drawn afresh at each call, so
 // clients spread over the epoch, and none is known by its minute.
 WallTime next_refresh(const Client& client, WallTime now, Random& random);
+
+// It is due by either clock, since the wall clock may be set back, and the steady one stands still in a suspend.
+class PlannedRefresh {
+ public:
+  // `wall` and `steady` are the one reading of the clocks from which `time` was drawn.
+  PlannedRefresh(WallTime time, WallTime wall, SteadyTime steady)
+      : time_(time), at_the_latest_(steady + (time - wall)) {}
+
+  // Zero once it is due. It is short, since a sleep counts neither a suspend nor a step of the clock.
+  Milliseconds next_sleep(WallTime wall, SteadyTime steady) const {
+    constexpr Milliseconds kBetweenLooks{1000};
+    return std::clamp(std::min(time_ - wall, at_the_latest_ - steady), Milliseconds{}, kBetweenLooks);
+  }
+
+ private:
+  WallTime time_;
+  SteadyTime at_the_latest_;
+};
 
 }  // namespace driftway::client

@@ -45,6 +45,8 @@ class StepsTest : public ::testing::Test {
     if (url.contains("dead")) return deliver(0, bytes_of("refused\x1b[0m"));
     if (url.contains("endless")) driftway_progress(client, download, passed.count() * 100'000, -1);
     if (url.contains("drips")) driftway_progress(client, download, passed.count() / 10, -1);
+    if (url.contains("crawls") && path.ends_with("/statement")) return deliver(200, Mirror(chain, {1})(path));
+    if (url.contains("crawls")) driftway_progress(client, download, passed.count() * 2, -1);
     if (!url.contains("behind")) return;
     if (path.contains("/held/")) return deliver(200, Mirror(chain, {1})(path));
     deliver(503, bytes_of(fmt::format(R"({{"error":{{"field":"node","cause":"{}"}}}})", client::kNotCaughtUp)), "1");
@@ -93,6 +95,49 @@ TEST_F(StepsTest, GivesUpOnASourceThatIsSilentDripsOrNeverEnds) {
     EXPECT_EQ(passed, limit) << source;
     EXPECT_THAT(driftway_error(client), HasSubstr(limit < 20s ? "longer than" : "too slow"));
   }
+}
+
+TEST_F(StepsTest, GivesASlowLineMoreTimeAfterARefreshHasRunOutOfIt) {
+  std::array<Milliseconds, 2> taken{};
+  for (Milliseconds& time : taken) {
+    passed = {};
+    EXPECT_EQ(refresh({"crawls"}), DRIFTWAY_NO_VERDICT);
+    time = passed;
+  }
+  EXPECT_EQ(taken[0], 4min);
+  EXPECT_GT(taken[1], 14min) << driftway_error(client);
+}
+
+TEST_F(StepsTest, ARefreshFallsDueByEitherClock) {
+  const std::int64_t start = chain.network->genesis.first_close.time_since_epoch().count();
+  const auto sleep_at = [&](Milliseconds wall, Milliseconds steady) {
+    std::uint32_t sleep_ms = 0;
+    EXPECT_EQ(
+        driftway_sleep_before_refresh(client, Digest().bytes.data(), start + wall.count(), steady.count(), &sleep_ms),
+        DRIFTWAY_OK);
+    return sleep_ms;
+  };
+  EXPECT_EQ(sleep_at(9h, 0h), 1000U);
+  EXPECT_EQ(sleep_at(0h, 1s), 1000U);
+  EXPECT_EQ(sleep_at(5min, 5min), 0U) << "the clock was set back";
+  EXPECT_EQ(sleep_at(9h + 5min, 1s), 0U) << "the machine slept";
+  begin({"honest"});
+  EXPECT_EQ(sleep_at(5min, 5min), 1000U);
+}
+
+TEST_F(StepsTest, SaysWhatMayGoDirectly) {
+  const auto check = [&](const char* url, std::vector<const char*> variables) {
+    return driftway_check_direct(client, url, variables.data(), variables.size());
+  };
+  for (const char* url : {"localhost", "127.0.0.2:80/a://b", "http://[::1]:1/", "https://a:b@127.0.0.1"}) {
+    EXPECT_EQ(check(url, {"Https_Proxy=x"}), DRIFTWAY_OK) << url;
+  }
+  for (const char* url : {"", "192.0.2.1", "http://127.0.0.1@a.test", "http://a.test\\@127.0.0.1",
+                          "a.test/://localhost", "http://a.test#@127.0.0.1", "localhost.a.test"}) {
+    EXPECT_EQ(check(url, {"Https_Proxy=x", "no_proxy=a.test"}), DRIFTWAY_BAD_ARGUMENT) << url;
+    EXPECT_EQ(check(url, {"https_proxy=", "RSYNC_PROXY=x", "HTTP_PROXY=x", "REQUEST_METHOD=GET"}), DRIFTWAY_OK) << url;
+  }
+  EXPECT_EQ(check("http://a.ONION.:80/", {"no_proxy=*"}), DRIFTWAY_FAILED);
 }
 
 TEST_F(StepsTest, WaitsForABusySource) {

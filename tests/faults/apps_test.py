@@ -70,7 +70,8 @@ class AppsTest(MirrorsTest):
         }
         for cause, url in bad.items():
             self.assertRegex(attempt(example, self.genesis, "DE", url, env=self.environment).stderr, cause)
-        proxied = attempt(example, self.genesis, "DE", elsewhere, env=self.environment | {"ALL_PROXY": "127.0.0.1:9"})
+        far = self.serve(asked.append, "10.0.0.1")  # Loopback is exempt.
+        proxied = attempt(example, self.genesis, "DE", far, env=self.environment | {"ALL_PROXY": "127.0.0.1:9"})
         self.assertEqual(("Nothing was sent" in proxied.stderr, asked), (True, []))
 
         silent = self.serve(lambda _: time.sleep(PATIENCE_S))

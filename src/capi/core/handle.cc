@@ -1,6 +1,8 @@
 #include "capi/core/handle.h"
 
 #include "capi/core/choice.h"
+#include "client/state_name.h"
+#include "http/client/direct.h"
 
 using namespace driftway;
 using namespace driftway::capi;
@@ -17,10 +19,12 @@ client::Client opened(ByteView bytes) {
   return failing_as(Cause::kBadFile, [&] { return client::Client::open(bytes); });
 }
 
+WallTime time_of_ms(std::int64_t ms) { return time_of(ms / std::milli::den) + Milliseconds{ms % std::milli::den}; }
+
 // The steady clock counts from the first step, so that no clock's origin can make a sum overflow.
 void set_times(Steps& steps, std::int64_t now_ms, std::int64_t steady_ms) {
   constexpr std::uint64_t kLongestRefreshMs = std::uint64_t{1} << 40;
-  steps.now = time_of(now_ms / std::milli::den) + Milliseconds{now_ms % std::milli::den};
+  steps.now = time_of_ms(now_ms);
   if (!steps.refresh) steps.first_steady_ms = steady_ms;
   if (steady_ms < steps.first_steady_ms) return;
   const auto passed = static_cast<std::uint64_t>(steady_ms) - static_cast<std::uint64_t>(steps.first_steady_ms);
@@ -55,6 +59,7 @@ std::shared_ptr<const client::Snapshot> driftway_client::snapshot(WallTime now) 
 
 const client::RefreshOptions& driftway_client::begin_refresh() {
   steps.reset();
+  next_refresh.reset();
   if (decoded && decoded->verdict.has_diagnostics) decoded.reset();
   notices.clear();
   settings.refresh.notice = [this](const std::string& notice) { notices += notice + "\n"; };
@@ -115,6 +120,27 @@ int driftway_resume(driftway_client* client, driftway_bytes state, int64_t now) 
   return driftway_resume_bytes(client, state.data, state.size, now);
 }
 
+int driftway_state_suffix(driftway_client* client, const char** suffix) {
+  return client->guarded([&] {
+    client->state_suffix = client::state_suffix(client->loaded().checkpoint().network);
+    *suffix = client->state_suffix.c_str();
+  });
+}
+
+int driftway_is_foreign_state(driftway_client* client, const uint8_t* state, size_t size, int* is_foreign) {
+  return client->guarded([&] {
+    *is_foreign = opened({state, size}).checkpoint().network == client->loaded().checkpoint().network ? 0 : 1;
+  });
+}
+
+int driftway_check_direct(driftway_client* client, const char* url, const char* const* environment, size_t count) {
+  return client->guarded([&] {
+    const auto [is_to_any_host, cause] = objection_to_direct(url, {environment, count});
+    if (cause.empty()) return;
+    throw Failure(is_to_any_host ? Cause::kBadArgument : Cause::kOther, "{}, so nothing was sent", cause);
+  });
+}
+
 int driftway_save(driftway_client* client, driftway_bytes* state) {
   return client->guarded([&] {
     client->saved = client->loaded().saved();
@@ -140,11 +166,16 @@ int driftway_step(driftway_client* client, int64_t now_ms, int64_t steady_ms, co
     if (!steps) throw Failure(Cause::kBadArgument, "no refresh has begun");
     set_times(*steps, now_ms, steady_ms);
     if (!steps->refresh) {
+      if (client->needs_more_time) steps->transport.extend_deadline(client::kMoreForSlowLine);
       steps->refresh.emplace(client->loaded(), client->settings.refresh, steps->random, steps->transport,
                              [&now = steps->now] { return now; });
     }
     auto [kind, download, url, most_bytes, wait] = steps->transport.step(steps->refresh->errands());
-    if (kind == Kind::kDone) return client->end_refresh(steps->refresh->problems(), steps->now);
+    if (kind == Kind::kDone) {
+      client->needs_more_time =
+          !client->loaded().is_valid(steps->now) && steps->transport.now() >= steps->transport.deadline();
+      return client->end_refresh(steps->refresh->problems(), steps->now);
+    }
     client->url = std::move(url);
     client->action = {std::to_underlying(kind), download, client->url.c_str(), static_cast<std::uint32_t>(most_bytes),
                       static_cast<std::uint32_t>(wait.count())};
@@ -173,6 +204,20 @@ int driftway_plan_refresh(driftway_client* client, const uint8_t* entropy, int64
   return client->guarded([&] {
     Random random = random_of(entropy, "client");
     *when = seconds_of(client::next_refresh(client->loaded(), time_of(now), random)) + 1;
+  });
+}
+
+int driftway_sleep_before_refresh(driftway_client* client, const uint8_t* entropy, int64_t now_ms, int64_t steady_ms,
+                                  uint32_t* sleep_ms) {
+  return client->guarded([&] {
+    constexpr std::int64_t kFarthestMs = std::int64_t{1} << 60;  // So that no difference overflows.
+    const WallTime wall = time_of_ms(now_ms);
+    const SteadyTime steady{Milliseconds{std::clamp(steady_ms, -kFarthestMs, kFarthestMs)}};
+    if (!client->next_refresh) {
+      Random random = random_of(entropy, "client");
+      client->next_refresh.emplace(client::next_refresh(client->loaded(), wall, random), wall, steady);
+    }
+    *sleep_ms = static_cast<std::uint32_t>(client->next_refresh->next_sleep(wall, steady).count());
   });
 }
 

@@ -48,11 +48,14 @@ struct driftway_client {               // NOLINT(readability-identifier-naming):
   std::shared_ptr<const driftway::client::Snapshot> decoded;  // With any diagnostics, until the next load or refresh.
   std::uint32_t last_download = 0;
   std::unique_ptr<driftway::capi::Steps> steps;
+  bool needs_more_time = false;                                  // The last steps ran out of it.
+  std::optional<driftway::client::PlannedRefresh> next_refresh;  // Until a refresh begins.
 
   // What the caller has been lent.
   std::string error;
   std::string notices;
   driftway::Bytes saved;
+  std::string state_suffix;
   std::string url;
   driftway_action action{};
 };

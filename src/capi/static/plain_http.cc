@@ -1,13 +1,12 @@
 // The static library's own HTTP. The network names its mirrors by address, and what they send is checked by its seal,
 // so this needs no resolver and no TLS. SteppedTransport has all the bounds.
-#include <unistd.h>
-
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
 #include "base/clock.h"
 #include "capi/downloads.h"
+#include "http/client/direct.h"
 
 namespace driftway::capi {
 namespace {
@@ -18,6 +17,13 @@ using Action = client::SteppedTransport::Action;
 
 constexpr std::size_t kLargestHeadersBytes = 64 << 10;
 constexpr int kHttp11 = 11;
+
+[[noreturn]] void refuse_all(std::string_view cause) {
+  throw client::Failure(client::Cause::kBadArgument,
+                        "{}, and the static library's own HTTP cannot use one. Nothing was sent. Give it a function "
+                        "that downloads, or refresh step by step",
+                        cause);
+}
 
 // Its handlers keep it alive, so closing its socket ends it.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -118,6 +124,8 @@ class PlainHttp final : public client::SteppedTransport {
       if (const auto exchange = exchanges_.at(action.download).lock()) exchange->close();
       return;
     }
+    const Objection objection = objection_to_direct(action.url, own_environment());
+    if (objection.is_to_any_host) refuse_all(objection.cause);  // An onion is no address, and fails by itself.
     const auto exchange = std::make_shared<Exchange>(loop_, *this, action.download);
     exchanges_[action.download] = exchange;
     exchange->start(action.url, action.most_bytes);
@@ -129,30 +137,16 @@ class PlainHttp final : public client::SteppedTransport {
   std::map<std::uint32_t, std::weak_ptr<Exchange>> exchanges_;
 };
 
-// As in http/client/egress.h, any sign that a proxy was meant counts.
-std::string proxy_variable() {
-  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
-    const std::string_view text = *entry;
-    std::string name(text.substr(0, text.find('=')));
-    std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
-    if (name.ends_with("_proxy") && name != "no_proxy" && text.size() > name.size() + 1) return name;
-  }
-  return "";
-}
-
 }  // namespace
 
 std::unique_ptr<client::Transport> own_transport(const EgressOptions& egress, const std::vector<Url>& named,
                                                  Milliseconds patience) {
-  const std::string variable = proxy_variable();
-  const bool names_onion =
-      std::ranges::any_of(named, [](const Url& url) { return url.with_secret().contains(".onion"); });
-  if (egress.proxy.empty() && variable.empty() && !names_onion) return std::make_unique<PlainHttp>(patience);
-  throw client::Failure(
-      client::Cause::kBadArgument,
-      "{}, and the static library's own HTTP cannot use one. Nothing was sent. Give it a function that "
-      "downloads, or refresh step by step",
-      variable.empty() ? "a proxy is needed" : variable + " names a proxy");
+  if (!egress.proxy.empty()) refuse_all("a proxy is set");
+  for (const Url& url : named) {
+    const Objection objection = objection_to_direct(url.with_secret(), own_environment());
+    if (!objection.cause.empty()) refuse_all(objection.cause);
+  }
+  return std::make_unique<PlainHttp>(patience);
 }
 
 }  // namespace driftway::capi

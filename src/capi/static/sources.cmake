@@ -6,7 +6,7 @@ list(FILTER driftway_client_sources EXCLUDE REGEX "/table_ledger\\.cc$")
 file(GLOB driftway_interface_sources CONFIGURE_DEPENDS ${driftway_root}/src/capi/core/*.cc)
 set(driftway_borrowed_sources
   src/base/address src/base/bitmap src/base/bytes src/base/codec src/base/hash src/base/random src/base/signing
-  src/http/client/url src/geo/country_codes src/geo/islands src/geo/latency_model src/geo/zone_map
+  src/http/client/direct src/http/client/url src/geo/country_codes src/geo/islands src/geo/latency_model src/geo/zone_map
   src/beacon/group src/beacon/weighted_sum src/audit/finding src/audit/parameters
   src/roster/attendance src/roster/committee src/roster/electorate src/roster/listing frozen/format2/relays
   src/log/aggregate src/log/aggregate_seal src/log/certificate src/log/gaps src/log/genesis src/log/restart

@@ -3,6 +3,7 @@
 #include <pwd.h>
 #include <unistd.h>
 
+#include "client/state_name.h"
 #include "files/content.h"
 #include "files/whole_file.h"
 
@@ -66,9 +67,8 @@ bool is_genesis_file(const fs::path& path) try {
   return false;
 }
 
-// Nothing shows whether another network's checkpoint comes of a relaunch or of a slip. So neither state may go.
 fs::path state_for(const NetworkId& network, const fs::path& named) {
-  fs::path own = named.string() + "." + to_hex(encode(network)).substr(0, kNameDigits);
+  fs::path own = named.string() + state_suffix(network);
   if (std::error_code absent; fs::exists(own, absent)) return own;
   const bool is_taken = fs::is_regular_file(named) && read_client_file(named).checkpoint().network != network;
   return is_taken ? own : named;

@@ -110,14 +110,13 @@ void Follower::run(const std::stop_token& stop) {
   }
 }
 
-// By both clocks, since the wall clock may be set back, and the steady one stands still in a suspend.
 void Follower::await_refresh(const std::stop_token& stop) {
-  const SteadyTime at_the_latest = planned_at_.steady + (refresh_at_ - planned_at_.wall);
+  const PlannedRefresh planned(refresh_at_, planned_at_.wall, planned_at_.steady);
   std::unique_lock lock(mutex_);
   for (Now now = clock_.now(); !stop.stop_requested(); now = clock_.now()) {
-    const Milliseconds left = std::min(refresh_at_ - now.wall, at_the_latest - now.steady);
-    if (left <= Milliseconds{}) return;
-    changed_.wait_for(lock, stop, std::min(left, kBetweenLooksAtClock), [] { return false; });
+    const Milliseconds sleep = planned.next_sleep(now.wall, now.steady);
+    if (sleep == Milliseconds{}) return;
+    changed_.wait_for(lock, stop, sleep, [] { return false; });
   }
 }
 

@@ -6,7 +6,6 @@
 namespace driftway::client {
 namespace {
 
-constexpr std::chrono::minutes kMoreForSlowLine{15};  // Or a follower there would never get its first verdict.
 constexpr int kEarlyRefreshIsSoonerBy = 6;
 constexpr int kEarlyPausesAnEpoch = 30;  // It leaves one of these for sealing.
 

@@ -1,0 +1,42 @@
+// Node's `fetch` runs every decoder that an answer names, and no abort stops them. Four layers of gzip keep a core busy
+// for an hour, and with six it raises an error that nothing can catch. It has no option against that.
+//
+// To download by `node:http` instead would go around an app's global dispatcher, which may be its proxy, and would not
+// help an app that gives its own `fetch`. But every copy of undici shows the headers on a channel before it reads them.
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
+import type { Fetch } from "./download.js";
+
+const CHANNEL = "undici:request:headers";
+const REFUSED = "refused-encoding";
+
+interface Arrival {
+  request: { path: string };
+  /** Each name is followed by its value. */
+  response: { headers: unknown };
+}
+
+/** Takes out the codings, unless they are one gzip. */
+function disarm(headers: (Buffer | string)[]): void {
+  const places = [...headers.keys()].filter((at) => at % 2 === 0 && /^content-encoding$/i.test(String(headers[at])));
+  if (/^\s*(identity|(x-)?gzip)?\s*$/i.test(places.map((at) => String(headers[at + 1])).join())) return;
+  for (const at of places) headers[at] = Buffer.from(REFUSED);
+}
+
+export function refusingStackedCodings(fetch: Fetch): Fetch {
+  return async (url, init) => {
+    const { pathname } = new URL(url);
+    const file = pathname.slice(pathname.lastIndexOf("/v1/")); // An app's `fetch` may ask elsewhere for it.
+    const inspect = (message: unknown): void => {
+      const { request, response } = message as Arrival;
+      if (request.path.includes(file) && Array.isArray(response.headers)) disarm(response.headers as Buffer[]);
+    };
+    subscribe(CHANNEL, inspect);
+    try {
+      const response = await fetch(url, { ...init, headers: { ...init.headers, "Accept-Encoding": "gzip" } });
+      if (response.headers.has(REFUSED)) throw new Error("it comes in a coding that was not asked for");
+      return response;
+    } finally {
+      unsubscribe(CHANNEL, inspect);
+    }
+  };
+}
