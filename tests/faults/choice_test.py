@@ -323,6 +323,17 @@ class ChoiceTest(MirrorsTest):
             printed = self.fetch(*words.split()).stdout
             self.assertEqual([hop for hop in ("Entry", "Middle", "Exit") if f"{hop}Nodes {NOBODY}" in printed], hops)
 
+    def test_a_hook_keeps_its_limit_though_fetch_is_killed(self):
+        self.clock.write_text(f"@{self.clock.read_text()} x10")  # The clock runs, and sleeps are a tenth as long.
+        marker = self.folder / "hook's id"
+        hook = f'echo $$ >"{marker}"; exec env -u LD_PRELOAD sleep 1000'
+        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", self.honest, "--out", self.out]
+        with subprocess.Popen([*command, "--hook", hook], env=self.environment) as process:
+            status = Path(f"/proc/{int(need(lambda: marker.exists() and marker.read_text(), 'the hook'))}/status")
+            time.sleep(1)
+            process.kill()
+        need(lambda: not status.exists() or "zombie" in status.read_text(), "the hook's end")
+
     def test_a_single_run_whose_hook_fails_or_is_ended_leaves_a_refusal(self):
         options = ["--out", self.out, "--hook"]
         self.assertEqual(self.fetch(*options, f"{self.hook[1]}; false").returncode, 1)

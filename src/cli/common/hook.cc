@@ -16,6 +16,7 @@ namespace driftway {
 namespace {
 
 constexpr Seconds kLongestHook{60};
+constexpr Seconds kGuardsPatience{1};
 constexpr Seconds kPauseAfterFailedHook{10};
 constexpr Milliseconds kBetweenLooksAtHook{5};
 
@@ -52,6 +53,18 @@ int spawn_shell(pid_t& child, std::string command, const Hook::Variables& variab
   return error;
 }
 
+// It joins the group, so that no other can come to have that number. Returns 0 if it cannot start.
+pid_t start_guard(pid_t group) {
+  const pid_t guard = fork();
+  if (guard != 0) return std::max(guard, 0);
+  closefrom(0);  // Or it would keep this process's locks, and its hold on Tor.
+  if (setpgid(0, group) == 0) {
+    sleep((kLongestHook + kGuardsPatience).count());  // NOLINT(concurrency-mt-unsafe): it has one thread.
+    kill(-group, SIGKILL);
+  }
+  _exit(0);
+}
+
 }  // namespace
 
 void Hook::call(Variables variables) {
@@ -75,6 +88,13 @@ void Hook::abandon() {
   if (child_ == 0) return;
   kill(-child_, SIGKILL);
   waitpid(std::exchange(child_, 0), nullptr, 0);
+  dismiss_guard();
+}
+
+void Hook::dismiss_guard() {
+  if (guard_ == 0) return;
+  kill(guard_, SIGKILL);
+  waitpid(std::exchange(guard_, 0), nullptr, 0);
 }
 
 void Hook::start() {
@@ -82,8 +102,9 @@ void Hook::start() {
   since_ = steady_now();
   std::signal(SIGCHLD, SIG_DFL);  // If a parent left it ignored, no status could be had.
   if (const int error = spawn_shell(child_, command_, variables_); error != 0) {
-    fail("could not start: " + std::generic_category().message(error));
+    return fail("could not start: " + std::generic_category().message(error));
   }
+  guard_ = start_guard(child_);
 }
 
 void Hook::reap() {
@@ -92,6 +113,7 @@ void Hook::reap() {
   int status = 0;
   if (waitpid(child_, &status, WNOHANG) == 0) return;
   child_ = 0;
+  dismiss_guard();
   if (WIFEXITED(status) && WEXITSTATUS(status) != 0) fail(fmt::format("exited with {}", WEXITSTATUS(status)));
   if (!WIFSIGNALED(status)) return;
   fail(is_overdue ? fmt::format("was ended after {} s", kLongestHook.count())

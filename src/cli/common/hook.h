@@ -33,6 +33,7 @@ class Hook {
  private:
   void start();
   void reap();
+  void dismiss_guard();
   void fail(std::string_view how);
 
   std::string command_;
@@ -40,6 +41,7 @@ class Hook {
   bool is_owed_ = false;
   bool has_failed_ = false;
   pid_t child_ = 0;
+  pid_t guard_ = 0;   // Ends that if this process cannot, being killed or stopped.
   SteadyTime since_;  // The start of the run, or the end of the one that failed.
 };
 
