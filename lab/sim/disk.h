@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/archive.h"
+#include "log/unreadable.h"
 
 namespace driftway::sim {
 
@@ -8,6 +9,9 @@ namespace driftway::sim {
 class Disk final : public Store {
  public:
   std::optional<Bytes> get(const Key& key) const override {
+    if (reads_until_a_failure > 0) {
+      if (--reads_until_a_failure == 0) throw Unreadable("the disk failed a read");
+    }
     const auto found = values_.find(key);
     return found == values_.end() ? std::nullopt : std::optional(*found->second);
   }
@@ -27,7 +31,8 @@ class Disk final : public Store {
     }
   }
 
-  std::size_t bases_of_a_state = 0;  // As if it stored differences.
+  std::size_t bases_of_a_state = 0;               // As if it stored differences.
+  mutable std::size_t reads_until_a_failure = 0;  // Zero is never.
 
  private:
   // Every node stores the same blocks and states, and a large network would not fit in memory with a copy for each.

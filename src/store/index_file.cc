@@ -3,72 +3,17 @@
 #include <sys/stat.h>
 
 #include <atomic>
-#include <map>
 #include <mutex>
 
-#include "store/sqlite.h"
+#include "store/index_entries.h"
 #include "store/sqlite_store.h"
-#include "store/stored_value.h"
 
 namespace driftway {
+namespace store {
 namespace {
 
-// This keeps the write-ahead log's index on the heap. If that were a mapped file, cutting it would crash the node.
-constexpr const char* kVfsOfOneProcess = "unix-excl";
-
-std::unique_ptr<sqlite::Connection> connect_to_index(const std::filesystem::path& file) {
-  auto connection =
-      std::make_unique<sqlite::Connection>(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, kVfsOfOneProcess);
-  connection->execute(
-      "PRAGMA busy_timeout = 1000; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
-      "PRAGMA journal_size_limit = 8388608;"
-      "CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL)");
-  return connection;
-}
-
-std::optional<Bytes> read_indexed(sqlite::Connection& connection, const Key& key) {
-  const Bytes name = encode(key);
-  sqlite::Query query(connection, "SELECT value FROM entries WHERE key = ?");
-  return query.bind(name).next_row() ? std::optional(unpack_value(key, query.bytes(0))) : std::nullopt;
-}
-
-void write_indexed(sqlite::Connection& connection, std::span<const Write> writes) {
-  if (sqlite3_get_autocommit(connection.handle()) == 0) connection.execute("ROLLBACK");  // The last one failed.
-  connection.execute("BEGIN IMMEDIATE");
-  for (const auto& [key, value] : writes) {
-    const Bytes name = encode(key);
-    sqlite::Query(connection, "DELETE FROM entries WHERE key = ?").bind(name).next_row();
-    if (!value) continue;
-    const Bytes packed = pack_value(key, *value);
-    sqlite::Query(connection, "INSERT INTO entries VALUES (?, ?)").bind(name).bind(packed).next_row();
-  }
-  connection.execute("COMMIT");
-}
-
-// An epoch's entries make sense only together, so it copies all of them or none.
-void copy_sound_epochs(sqlite::Connection& from, sqlite::Connection& to) {
-  std::map<Epoch, std::vector<Key>> by_epoch;
-  try {
-    for (sqlite::Query all(from, "SELECT key FROM entries"); all.next_row();) {
-      const auto key = decode<Key>(all.bytes(0));
-      by_epoch[key.epoch].push_back(key);
-    }
-  } catch (const Error&) {
-    return;
-  }
-  for (const auto& [epoch, keys] : by_epoch) {
-    std::vector<Write> writes;
-    try {
-      for (const Key& key : keys) {
-        writes.push_back({key, read_indexed(from, key)});
-        require(writes.back().value.has_value(), "an entry is missing");
-      }
-    } catch (const Error&) {
-      continue;
-    }
-    write_indexed(to, writes);
-  }
-}
+// With the historian's waits between them, they take over four minutes. A disk that was only away is back by then.
+constexpr int kTriesToRead = 10;
 
 class IndexFile final : public Store {
  public:
@@ -76,13 +21,18 @@ class IndexFile final : public Store {
 
   std::optional<Bytes> get(const Key& key) const override {
     std::optional<Bytes> value;
-    use(reader_, [&](sqlite::Connection& connection) { value = read_indexed(connection, key); });
+    use(reader_, [&](sqlite::Connection& connection) {
+      const bool was_written = is_known(key);
+      value = read_indexed(connection, key);
+      if (!value && was_written && is_known(key)) throw Damaged("it has lost an entry");
+    });
     return value;
   }
 
   void commit(std::span<const Write> writes) override {
     use(writer_, [&](sqlite::Connection& connection) {
       if (stamps() != stamps_) throw Damaged("something else has changed it");
+      note_keys(writes, /*is_committed=*/false);
       try {
         write_indexed(connection, writes);
       } catch (const Error&) {
@@ -90,15 +40,19 @@ class IndexFile final : public Store {
         throw;
       }
       note_sizes();
+      note_keys(writes, /*is_committed=*/true);
     });
   }
 
   void compact() override {
-    if (!is_damaged_ && (!is_open_ || stamps() == stamps_)) return;
+    if (has_failed_a_read_ && !is_damaged_) read_again();
+    if (!is_damaged_ && failed_tries_ < kTriesToRead && (!is_open_ || stamps() == stamps_)) return;
     const std::string fresh = name_ + ".new";
     for (const char* suffix : {"", "-wal"}) std::filesystem::remove(fresh + suffix);
-    if (const auto copy = connect_to_index(fresh); is_open_) {
-      copy_sound_epochs(*writer_.connection, *copy);  // A file that was deleted is still open.
+    {
+      const std::scoped_lock lock(writer_.mutex);
+      const auto copy = connect_to_index(fresh);
+      if (writer_.connection) copy_sound_epochs(*writer_.connection, *copy);  // A file that was deleted is still open.
       copy->checkpoint();
     }
     const std::scoped_lock lock(reader_.mutex, writer_.mutex);
@@ -111,7 +65,8 @@ class IndexFile final : public Store {
     }
     std::filesystem::remove(name_ + "-wal");
     std::filesystem::rename(fresh, name_);
-    is_damaged_ = false;
+    is_damaged_ = has_failed_a_read_ = false;
+    failed_tries_ = 0;
     throw Error("{} was deleted or damaged, and is made again from what is left of it and from the log", name_);
   }
 
@@ -139,12 +94,45 @@ class IndexFile final : public Store {
     for (std::size_t file = 0; file < now.size(); ++file) stamps_.at(file).second = now.at(file).second;
   }
 
+  bool is_known(const Key& key) const {
+    const std::scoped_lock lock(keys_mutex_);
+    return keys_.contains(key);
+  }
+
+  // A key is known only while the file certainly has it.
+  void note_keys(std::span<const Write> writes, bool is_committed) {
+    const std::scoped_lock lock(keys_mutex_);
+    for (const Write& write : writes) {
+      if (!write.value) keys_.erase(write.key);
+      if (write.value && is_committed) keys_.insert(write.key);
+    }
+  }
+
+  // The file holds what the log has dropped, so it is given up only for a failure that lasts, as a bad sector's does.
+  void read_again() try {
+    use(writer_, [](sqlite::Connection& connection) {
+      for (const Key& key : checked_keys(connection)) read_indexed(connection, key);
+    });
+    has_failed_a_read_ = false;
+    failed_tries_ = 0;
+  } catch (const Unreadable&) {
+    if (++failed_tries_ < kTriesToRead) throw;
+  }
+
   void open() const {
     const std::scoped_lock lock(reader_.mutex, writer_.mutex);
     if (is_open_) return;
     if (std::filesystem::is_directory(name_)) throw Damaged("it is a folder");
     writer_.connection = connect_to_index(name_);
     reader_.connection = connect_to_index(name_);
+    // An old log that a copy has left beside a newer file would be played over it. An empty one replaces it there.
+    int keep = 1;
+    for (const Line* line : {&reader_, &writer_})
+      line->connection->check(
+          sqlite3_file_control(line->connection->handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &keep));
+    if (!writer_.connection->has_writable_header()) throw Damaged("its header forbids writing");
+    const std::scoped_lock keys_lock(keys_mutex_);
+    keys_ = checked_keys(*writer_.connection);
     stamps_ = stamps();
     is_open_ = true;
   }
@@ -160,7 +148,8 @@ class IndexFile final : public Store {
   } catch (const Damaged&) {
     fail_as_damaged();
   } catch (const Unreadable&) {
-    fail_as_damaged();
+    has_failed_a_read_ = true;
+    throw Unreadable("cannot read {}. Check the disk. The node tries again by itself", name_);
   } catch (const Invalid&) {
     fail_as_damaged();
   }
@@ -175,11 +164,18 @@ class IndexFile final : public Store {
   mutable Line writer_;
   mutable std::atomic<bool> is_open_ = false;  // Changed under both lines' locks.
   mutable std::atomic<bool> is_damaged_ = false;
+  mutable std::atomic<bool> has_failed_a_read_ = false;
+  int failed_tries_ = 0;
+  mutable std::mutex keys_mutex_;
+  mutable std::set<Key> keys_;
   mutable Stamps stamps_;  // As this process last left the files. Only the writer's once they are open.
 };
 
 }  // namespace
+}  // namespace store
 
-std::unique_ptr<Store> open_index_file(const std::filesystem::path& file) { return std::make_unique<IndexFile>(file); }
+std::unique_ptr<Store> open_index_file(const std::filesystem::path& file) {
+  return std::make_unique<store::IndexFile>(file);
+}
 
 }  // namespace driftway

@@ -20,7 +20,7 @@ namespace {
 
 using sqlite::Connection;
 
-constexpr std::size_t kRewrittenBytes = 1 << 20;
+constexpr std::size_t kRewrittenBytes = 4096;  // The kernel's smallest page.
 // The write-ahead log's length from which a compaction is worth its three syncs, and from which a commit makes one
 // first.
 constexpr int kPagesWorthCompaction = (4 << 20) / kPageBytes;
@@ -29,14 +29,20 @@ constexpr int kMostLogPages = (128 << 20) / kPageBytes;
 // A process whose sync failed or never returned may have left a commit that is only in the kernel's memory, perhaps
 // marked as written. This writes and syncs it anew, before anything is done on the strength of it. A compaction would
 // do that too, but only once no reader holds a snapshot.
+// A page that cannot be read is not in that memory, and is passed over. SQLite reports it if it is in use.
 void rewrite_log(const fs::path& folder) {
   const fs::path path = folder / kLogFile;
   if (!fs::exists(path)) return;
   const Descriptor descriptor = open_path(path, O_RDWR);
+  const auto end = static_cast<off_t>(fs::file_size(path));
   Bytes piece(kRewrittenBytes);
   for (off_t at = 0;;) {
     const ssize_t size = pread(descriptor, piece.data(), piece.size(), at);
     if (size == 0) break;
+    if (size < 0 && errno == EIO && at < end) {
+      at += kRewrittenBytes;
+      continue;
+    }
     expect(size > 0 && pwrite(descriptor, piece.data(), size, at) == size, "rewrite", path);
     at += size;
   }

@@ -58,6 +58,30 @@ TEST(TableFlood, ANodeThatLosesPowerServesTheSameTableWithNoPeerInReach) {
   slow.scene.heal_and_recover();
 }
 
+TEST(TableFlood, ANodeWhoseDiskFailsAReadAsItStartsServesThatTableOrStops) {
+  SlowFollower slow;
+  slow.run_until_sealed_elsewhere();
+  const Epoch served = slow.node().view().table->epoch();
+  slow.scene.faults.partition({.sides = {{kFollower, 1}}}, Seconds{60});
+  Disk& disk = slow.node().disk;
+  int stops = 0;
+  for (std::size_t read = 1; disk.reads_until_a_failure == 0; ++read) {
+    slow.node().lose_power();
+    disk.reads_until_a_failure = read;
+    try {
+      slow.node().start();
+    } catch (const std::exception&) {
+      ++stops;
+      continue;
+    }
+    const std::size_t left = std::exchange(disk.reads_until_a_failure, 0);
+    ASSERT_TRUE(slow.node().view().table) << "read " << read;
+    EXPECT_EQ(slow.node().view().table->epoch(), served);
+    disk.reads_until_a_failure = left;
+  }
+  EXPECT_GT(stops, 0);
+}
+
 TEST(TableFlood, ReachesANodeThatWasDownAtTheClose) {
   SlowFollower slow;
   slow.scene.faults.kill(slow.node(), Seconds{10});

@@ -23,6 +23,7 @@ std::function<bool(const std::string& path)> on_sync;  // Returns false to fail 
 // Then there are no birth times, and each new file gets the inode of the one whose place it takes.
 bool is_old_file_system = false;
 std::function<void(struct statx&)> on_look;
+std::atomic<off_t> bad_sector = -1;  // Of every file that the store reads by itself, and not through SQLite.
 
 int observed_sync(int descriptor) {
   if (on_sync && !on_sync(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)))) {
@@ -37,6 +38,12 @@ int observed_sync(int descriptor) {
 // These replace the C library's, for SQLite too.
 extern "C" int fsync(int descriptor) { return observed_sync(descriptor); }
 extern "C" int fdatasync(int descriptor) { return observed_sync(descriptor); }
+extern "C" ssize_t pread(int descriptor, void* bytes, size_t size, off_t at) {
+  if (at > bad_sector || at + static_cast<off_t>(size) <= bad_sector)
+    return syscall(SYS_pread64, descriptor, bytes, size, at);
+  errno = EIO;
+  return -1;
+}
 extern "C" int statx(int folder, const char* path, int flags, unsigned mask, struct statx* found) {
   const auto result = static_cast<int>(syscall(SYS_statx, folder, path, flags, mask, found));
   if (result == 0 && is_old_file_system) {
@@ -635,6 +642,17 @@ TEST_F(StoreTest, AFailedReadIsNotCalledDamage) {
       });
   EXPECT_THAT(failure_of([&] { archive->get(kFirst); }),
               ::testing::AllOf(HasSubstr("cannot read"), Not(HasSubstr("damaged")), Not(HasSubstr("--recover"))));
+}
+
+TEST_F(StoreTest, OpensWithABadSectorInTheUnusedEndOfItsLog) {
+  put(*open_store(folder), kSecond, Bytes{2});
+  fs::resize_file(folder / "log.sqlite-wal", 4 << 20);
+  bad_sector = 3 << 20;
+  std::unique_ptr<Store> store;
+  EXPECT_NO_THROW(store = open_store(folder));
+  bad_sector = -1;
+  ASSERT_TRUE(store);
+  EXPECT_EQ(store->get(kSecond), Bytes{2});
 }
 
 TEST_F(StoreTest, AThreadThatCannotOpenAReaderWaitsForOne) {

@@ -1,6 +1,7 @@
 #include "protocol/epoch/table_flood.h"
 
 #include "client/bundle.h"
+#include "log/unreadable.h"
 
 namespace driftway {
 namespace {
@@ -14,6 +15,11 @@ constexpr int kLineShareWhileProbing = 32;
 
 bool is_neighbour(const Peer& peer) { return peer.progress && (peer.overlay || peer.progress->overlay); }
 
+std::shared_ptr<const client::TableUpdate> stored_table(const Archive& archive, Epoch epoch) {
+  const std::optional<Verdict> table = client::load_table(archive, epoch);
+  return table ? std::make_shared<const client::TableUpdate>(epoch, encode(*table)) : nullptr;
+}
+
 }  // namespace
 
 TableFlood::TableFlood(LocalState& local, Outbox& outbox, Peers& peers)
@@ -21,8 +27,10 @@ TableFlood::TableFlood(LocalState& local, Outbox& outbox, Peers& peers)
   try {
     const auto file = local_.archive.get(kStoredFile).transform(decode<client::RefreshFile>);
     if (!file || local_.head.last_complete >= file->seal.statement.epoch) return;
-    const Update from = table_of(file->oldest_base);
+    const Update from = file->oldest_base ? stored_table(local_.archive, *file->oldest_base) : nullptr;
     local_.table = std::make_shared<const client::SealedTable>(file->seal, client::update_by(from.get(), *file));
+  } catch (const Unreadable&) {  // The table may be there, and have been served. An older one must not follow it.
+    throw;
   } catch (const Error&) {  // The store is damaged. Judging gives the table back.
     local_.table.reset();
   }
@@ -49,8 +57,7 @@ TableFlood::Update TableFlood::table_of(std::optional<Epoch> last) {
   if (local_.serves_table_of(*last)) return local_.table->update;
   if (loaded_ && loaded_->epoch == last) return loaded_;
   try {
-    const std::optional<Verdict> table = client::load_table(local_.archive, *last);
-    return loaded_ = table ? std::make_shared<const client::TableUpdate>(*last, encode(*table)) : nullptr;
+    return loaded_ = stored_table(local_.archive, *last);
   } catch (const Error&) {  // A damaged one is as good as missing.
     return nullptr;
   }
