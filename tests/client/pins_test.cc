@@ -104,6 +104,7 @@ TEST_F(PinsTest, OrWhatAPinnedKeyHasSignedLately) {
   EXPECT_THAT(with(changed([](auto& each) { each.in_office_at -= std::chrono::days{31}; })),
               HasSubstr("too old to trust"));
   EXPECT_THAT(with(changed([](auto& each) { each.in_office_at += 1h; })), HasSubstr("clock"));
+  EXPECT_THAT(with(changed([](auto& each) { each.committee.resize(300'000); })), HasSubstr("longer than"));
   EXPECT_THAT(with(changed([](auto& each) { each.network = {}; })), HasSubstr("another network"));
 }
 

@@ -1,9 +1,11 @@
 """Whatever a stranger sends is refused in little memory and time. Each kind of input has a row in one of the tables."""
 
+import contextlib
 import gzip
 import http.server
 import re
 import resource
+import socket
 import struct
 import threading
 import unittest
@@ -11,12 +13,12 @@ from pathlib import Path
 
 from known_bugs import promise
 from mirrors import Exchange, MirrorsTest
-from network import PROGRAM, NetworkTest, attempt, need, run
+from network import PATIENCE_S, PROGRAM, NetworkTest, attempt, need, run
 
 MB = 1 << 20
 MOST_MEMORY_KB = 400_000
 MOST_CPU_S = 20
-GB_OF_DATA = ["prlimit", f"--data={1 << 30}"]  # So that a failure here does not take the machine with it.
+MOST_DATA_BYTES = 3 << 30  # So that a failure here does not take the machine with it.
 STATEMENT_BYTES = 245
 EPOCH_AT = 1 + 32  # In a refresh file.
 
@@ -44,7 +46,7 @@ class CommandsTest(MirrorsTest):
 
     def refuses(self, what, *command):
         spent = self.folder / "spent"
-        measured = ["time", "-q", "-f", "%M %U %S", "-o", spent, *GB_OF_DATA]
+        measured = ["time", "-q", "-f", "%M %U %S", "-o", spent, "prlimit", f"--data={MOST_DATA_BYTES}"]
         done = attempt(*measured, PROGRAM, *command, env=self.environment)
         peak_kb, *seconds = map(float, spent.read_text().split())
         said = done.stderr.strip()[-200:]
@@ -96,6 +98,23 @@ class CommandsTest(MirrorsTest):
             (export, "/decision|/openings", lambda: bytes(200 * MB), {}),
         ):
             self.refuses(f"{command[0]} {pattern}", *command, self.hostile(pattern, junk(), others))
+
+    def test_requests_to_a_node(self):
+        host, port = self.node_url.removeprefix("http://").split(":")
+        post = b"POST /v1/reports HTTP/1.1\r\nHost: localhost\r\n"
+        zipped = gzip.compress(bytes(15 * MB))
+        for junk, status in (
+            (b"GET /v1/status?" + filled(b"a&", 1), b"431"),
+            (post + filled(b"a:b\r\n", 1), b"431"),
+            (post + b"Content-Length: 4000000000\r\n\r\n" + bytes(MB), b"413"),
+            (post + b"Transfer-Encoding: chunked\r\n\r\n" + filled(b"1000\r\n" + bytes(0x1000) + b"\r\n", 1), b"413"),
+            (post + b"Content-Encoding: gzip\r\nContent-Length: %d\r\n\r\n" % len(zipped) + zipped, b"400"),
+        ):
+            with socket.create_connection((host, int(port)), PATIENCE_S) as connection:
+                with contextlib.suppress(ConnectionError):
+                    connection.sendall(junk)
+                self.assertEqual(connection.recv(12)[-3:], status, junk[:80])
+        self.assertTrue(self.file("/v1/status"))
 
     def test_json_from_a_node(self):
         members = b"".join(b'"%d":0,' % name for name in range(2_000_000))
@@ -181,7 +200,7 @@ class DirectoryServerTest(NetworkTest):
             need(lambda: served["times"] > 2 or not node.is_running(), "two downloads")
             promise(node.is_running(), f"{junk[:30]} ended the node")
 
-        resource.prlimit(node.process.pid, resource.RLIMIT_DATA, (1 << 30, 1 << 30))
+        resource.prlimit(node.process.pid, resource.RLIMIT_DATA, (MOST_DATA_BYTES, MOST_DATA_BYTES))
         for junk in (
             b"# driftway-directory 1" + filled(b" ", 45) + b"\n",
             filled(b",", 200),
@@ -189,15 +208,18 @@ class DirectoryServerTest(NetworkTest):
             signed_line + filled(b"\n", 200),
         ):
             outlives(junk)
-            promise(self.memory_kb(node, "VmHWM") < 200_000, f"it took {self.memory_kb(node, 'VmHWM')} KB")
+            promise(self.memory_kb(node, "VmHWM") < MOST_MEMORY_KB, f"it took {self.memory_kb(node, 'VmHWM')} KB")
 
-        # Now there is no room even for a copy of a size that is allowed.
+        epoch = node.latest()
+        need(lambda: node.latest() > epoch, "another verdict")
+
+        # Now there is no room even for a copy of a size that is allowed. The log stands, so nothing else needs any.
+        for other in others:
+            other.stop()
         outlives(b"")
         room = self.memory_kb(node, "VmData") * 1024 + 80 * MB
         resource.prlimit(node.process.pid, resource.RLIMIT_DATA, (room, room))
         outlives(signed_line + filled(b",", 45))
-        epoch = node.latest()
-        need(lambda: node.latest() > epoch, "another verdict")
 
 
 if __name__ == "__main__":

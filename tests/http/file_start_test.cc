@@ -19,8 +19,9 @@ constexpr std::size_t kEnough = 300;
 // Answers so many requests with 8 MB, whatever range they ask for.
 class QuickServer {
  public:
-  QuickServer(int status, int requests)
+  QuickServer(int status, int requests, bool refuses_ranges = false)
       : answer_("HTTP/1.0 " + std::to_string(status) + " -\r\n\r\n" + std::string(8 << 20, 'x')),
+        refuses_ranges_(refuses_ranges),
         thread_([this, requests] {
           for (int each = 0; each < requests; ++each) answer_one();
         }) {}
@@ -33,13 +34,16 @@ class QuickServer {
     std::string request;
     boost::system::error_code failure;
     boost::asio::read_until(socket, boost::asio::dynamic_buffer(request), "\r\n\r\n", failure);
-    boost::asio::write(socket, boost::asio::buffer(answer_), failure);
+    const std::string_view refusal = "HTTP/1.0 416 -\r\n\r\n";
+    const bool is_refused = refuses_ranges_ && request.contains("Range:");
+    boost::asio::write(socket, boost::asio::buffer(is_refused ? refusal : answer_), failure);
   }
 
   boost::asio::io_context context_;
   tcp::acceptor listener_{context_, {boost::asio::ip::address_v4::loopback(), 0}};
   Url url_ = "http://127.0.0.1:" + std::to_string(listener_.local_endpoint().port());
   std::string answer_;
+  bool refuses_ranges_;
   std::jthread thread_;
 };
 
@@ -51,6 +55,11 @@ TEST(FileStart, ReadsNoFurtherThoughAQuickServerIgnoresTheRange) {
     EXPECT_GE(size, kEnough);
     EXPECT_LE(size, kEnough + CURL_MAX_WRITE_SIZE);
   }
+}
+
+TEST(FileStart, ReadsNoFurtherThoughAServerRefusesTheRange) {
+  QuickServer server(200, 2, true);
+  EXPECT_LE(server.start().size(), kEnough + CURL_MAX_WRITE_SIZE);
 }
 
 TEST(FileStart, TakesNoLongErrorPageForTheFile) {
