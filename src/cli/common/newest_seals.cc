@@ -14,6 +14,7 @@ constexpr std::size_t kMostSealSearchesAtOnce = 256;
 constexpr Seconds kSealSourcePatience{10};
 constexpr Seconds kLongestSealSearch{60};
 constexpr std::size_t kLargestSealFileBytes = 4 << 20;  // A page of the largest committees' handovers fits.
+constexpr Budget kSealFileBudget{1 << 20};              // Hundreds may be decoded at once.
 
 class SealSearch {
  public:
@@ -34,7 +35,8 @@ class SealSearch {
  private:
   std::optional<std::string> get(const std::string& path) {
     for (;;) {
-      transfer_.prepare(found_.source, path, deadline_, kLargestSealFileBytes);
+      transfer_.prepare(found_.source, path, deadline_,
+                        std::min(kLargestSealFileBytes, client::largest_bytes_of(path)));
       const long status = transfer_.status(transfer_.perform());
       if (status == std::to_underlying(HttpStatus::kOk)) return std::move(transfer_.body());
       found_.problem = transfer_.cause();
@@ -70,7 +72,9 @@ class SealSearch {
   // A static mirror has only the clients' files.
   void take_last_complete() {
     if (take_seal("held") || take_seal("latest")) return;
-    if (const auto file = get("/v1/epochs/latest/refresh/1")) take(decode<client::RefreshFile>(bytes_of(*file)).seal);
+    if (const auto file = get("/v1/epochs/latest/refresh/1")) {
+      take(decode_within<client::RefreshFile>(kSealFileBudget, bytes_of(*file)).seal);
+    }
   }
 
   // Those of incomplete epochs, and of no orphan. Old epochs are rationed, so it takes growing steps.
