@@ -39,14 +39,16 @@ constexpr std::size_t kVerbs = static_cast<std::size_t>(Verb::kLast) + 1;
 constexpr std::size_t kKindsOfMessage = std::variant_size_v<Message>;
 
 // Few of all kinds, but most of what a node keeps of its peers' words is of these.
-const std::array kKindsOfABlock{Message(Outline{}).index(),    Message(ShortOutline{}).index(), Message(ShortLists{}).index(),
-                                Message(GetOutline{}).index(), Message(PieceTags{}).index(),    Message(GetPieces{}).index(),
+const std::array kKindsOfABlock{Message(Outline{}).index(),    Message(ShortOutline{}).index(),
+                                Message(ShortLists{}).index(), Message(GetOutline{}).index(),
+                                Message(PieceTags{}).index(),  Message(GetPieces{}).index(),
                                 Message(Pieces{}).index(),     Message(HavePieces{}).index()};
 
 struct Scene {
   std::uint8_t life = 0;
   std::uint16_t event = 0;
   std::uint8_t relay = 0;
+  std::uint8_t lines = 0;  // That it opens at once.
 };
 
 struct Move {
@@ -71,6 +73,7 @@ class Conversation {
     script_->follow({});
     // It keeps the links that it had before it turned faulty.
     std::erase_if(lines_, [this](const auto& line) { return line.second.identity != script_->key().public_key(); });
+    for (std::size_t line = 0; line < scene.lines % kMostLines; ++line) open({.line = 1});
   }
 
   void make(const Move& move) {
@@ -115,8 +118,7 @@ class Conversation {
       case Verb::kOpen:
         return open(move);
       case Verb::kClose:
-        if (const std::optional<LinkId> link = line_of(move)) close(*link);
-        return;
+        return close(line_of(move), move.choice % 4 == 0);
       case Verb::kProgress:
         return say(move, progress(move.choice));
       case Verb::kAnswer:
@@ -205,14 +207,19 @@ class Conversation {
     return true;
   }
 
-  std::optional<LinkId> line_of(const Move& move) const {
+  // Mostly that of the last move, so that an exchange can go on.
+  std::optional<LinkId> line_of(const Move& move) {
     if (lines_.empty()) return std::nullopt;
-    return std::next(lines_.begin(), static_cast<int>(move.line % lines_.size()))->first;
+    if (move.line >= 192 || !lines_.contains(line_)) {
+      line_ = std::next(lines_.begin(), static_cast<int>(move.line % lines_.size()))->first;
+    }
+    return line_;
   }
 
-  void close(LinkId link) {
-    lines_.erase(link);
-    give(LinkClosed{link});
+  void close(std::optional<LinkId> link, bool all_others) {
+    for (const auto& [each, line] : std::map(lines_)) {
+      if ((each == link) != all_others && lines_.erase(each) != 0) give(LinkClosed{each});
+    }
   }
 
   void say(LinkId link, Message message, const Move& move = {}) {
@@ -316,6 +323,7 @@ class Conversation {
   SteadyTime wake_at_;
   std::size_t replayed_ = 0;
   std::map<LinkId, Line> lines_;
+  LinkId line_;
   std::uint64_t lines_opened_ = 0;
   std::set<Endpoint> dials_;
   bool holds_jobs_ = false;
@@ -371,7 +379,7 @@ Bytes mutate_conversation(ByteView input, Random& random) {
 }  // namespace
 
 Bytes random_conversation(Random& random) {
-  const auto scene = decode<Scene>(encode(static_cast<std::uint32_t>(random.next())));
+  const auto scene = Reader(random.digest().bytes).get<Scene>();
   std::vector<Move> moves;
   for (int runs = 0; runs < 3; ++runs) std::ranges::copy(random_moves(moves, 20, random), std::back_inserter(moves));
   return input_of(scene, moves);
