@@ -111,7 +111,7 @@ void Node::handle(const Received& received) {
   outbox_.line.on_received(outbox_.now.steady, received.message.size());
   if (!peers_.all().contains(link)) return;
   peers_.on_behalf_of(link, [&] {
-    const auto message = decode<Message>(received.message);
+    const auto message = decode_within<Message>(kMessageBudget, received.message);
     if (!peers_.on_message(link, message)) return;
     sync_server_.on_message(link, message, *open_);
     open_->on_message(link, message);

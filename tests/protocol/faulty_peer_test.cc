@@ -266,6 +266,55 @@ TEST_F(FaultyPeer, PushedTablesDoNotPileUpBehindTheOneThatIsBeingChecked) {
   EXPECT_LT(bytes_kept_for(50, leader(), file), 6 << 20);
 }
 
+TEST_F(FaultyPeer, AStrangersProofOfARestartIsCutOffUnlessItHasATrueSeal) {
+  start();
+  const LinkId link = open({});
+  say(link, Restarted{{{{0}, {4}}}});
+  std::size_t bytes = 0;
+  for (; const auto get = take<GetRestart>(link); bytes += kPageBytes) {
+    say(link, RestartPage{get->epoch, get->page, Bytes(kPageBytes)});
+  }
+  EXPECT_TRUE(closed.contains(link));
+  EXPECT_LT(bytes, 12 << 20);
+}
+
+TEST_F(FaultyPeer, AMessageThatDecodesToFarMoreThanItsBytesIsRefused) {
+  start();
+  Bitmap last;
+  last.add(Bitmap::kCapacity - 1);
+  const LinkId link = open({});
+  Pieces pieces{{}, std::vector<Piece>(200, {.as_held = last})};
+  pieces.pieces.front().parts = {{0, Bytes(kPageBytes)}};
+  say(link, pieces);
+  EXPECT_TRUE(closed.contains(link));
+}
+
+TEST_F(FaultyPeer, HoldingsAreKeptOnlyAsFarAsTheLogGoes) {
+  chain.archive.values.erase({Table::kOpenings, {0}});
+  start();
+  EXPECT_LT(bytes_kept_for(8, {}, Holdings{{std::vector<std::uint64_t>(100'000, ~std::uint64_t{0})}}), 100'000);
+}
+
+// A short list adds a request of its own, beyond the most.
+TEST_F(FaultyPeer, RequestsForOfferedItemsStayBounded) {
+  start();
+  const LinkId link = open(leader());
+  std::uint32_t view = kMostViews;
+  const auto offer = [&](int items) {
+    const std::size_t before = heap_bytes();
+    for (; items > 0; --items) {
+      Bitmap slot;
+      slot.add(--view);
+      say(link, Have{context().epoch(), {{{Kind::kNotarization}, slot}}});
+      heard.clear();
+    }
+    return heap_bytes() - std::min(before, heap_bytes());
+  };
+  offer(4096);
+  say(link, ShortLists{context().epoch(), {{{leader()}}}});
+  EXPECT_LT(offer(1000), 100'000);
+}
+
 // An offer of a restart is looked at in a later step, which then reads a committee.
 class LaterFailure : public FaultyPeer {
  protected:

@@ -24,6 +24,10 @@ struct EpochSet {
     while (!words.empty() && words.back() == 0) words.pop_back();
   }
 
+  EpochSet up_to_about(Epoch last) const {
+    return {{words.begin(), words.begin() + static_cast<std::ptrdiff_t>(std::min(words.size(), word(last) + 1))}};
+  }
+
   std::vector<Epoch> shared_with(const EpochSet& other) const {  // Ascending.
     std::vector<Epoch> shared;
     for (std::uint32_t at = 0; at < std::min(words.size(), other.words.size()); ++at) {
@@ -42,6 +46,9 @@ struct EpochSet {
 struct Holdings {
   EpochSet held;
   EpochSet lacking;  // Of its share.
+
+  // A peer's may be as long as a message, and later epochs are of no use to the node.
+  Holdings up_to_about(Epoch last) const { return {held.up_to_about(last), lacking.up_to_about(last)}; }
 };
 
 }  // namespace driftway

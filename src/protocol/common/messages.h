@@ -10,6 +10,7 @@ namespace driftway {
 
 // Replies that could be larger are cut into pages of about this size.
 inline constexpr std::size_t kPageBytes = kLargestMessageBytes / 2;
+inline constexpr Budget kMessageBudget{4 << 20};  // Enough for a page of empty parts.
 
 // The first message in each direction.
 struct Hello {

@@ -280,7 +280,7 @@ void Gossip::ask_for(LinkId link, const TopicSlots& offered, bool is_relied_on, 
   if (slots.empty()) return;
   exchange_with(link, topic).asked |= slots;
   outbox_.send(link, Want{epoch_, {topic, slots}});
-  if (requests_.size() == kMostRequests) return;  // The slots may then be asked of several peers at once.
+  if (requests_.size() >= kMostRequests) return;  // The slots may then be asked of several peers at once.
   // After the close a block may be waiting for them, so a few reports are asked of a second peer too.
   const bool asks_two = own.stage == Stage::kClosed && topic.is_for_everyone() && slots.count() <= kMostAskedTwice;
   awaited_[{is_relied_on, topic}] |= asks_two ? slots & asked_once_[topic] : slots;

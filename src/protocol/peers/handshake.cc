@@ -86,11 +86,20 @@ std::vector<LinkId> Handshake::on_identify(Peer& peer, const Identify& identify)
   }
   peer.key = identify.key;
   peer.keys.insert(identify.key);
-  peer.is_relay = overlay_.knows(identify.key) ||
-                  std::ranges::count(std::views::values(overlay_.directory()->by_id), identify.key, &Listing::key) != 0;
+  peer.is_relay = overlay_.knows(identify.key) || is_listed(identify.key);
   peer.drawn_place = overlay_.place_here(identify.key);
   recognise(peer);
   return replaced;
+}
+
+bool Handshake::is_listed(const PublicKey& key) {
+  const std::shared_ptr<const Directory>& directory = overlay_.directory();
+  if (std::exchange(sorted_from_, directory).lock() != directory) {
+    listed_keys_.clear();
+    for (const auto& [id, listing] : directory->by_id) listed_keys_.push_back(listing.key);
+    std::ranges::sort(listed_keys_);
+  }
+  return std::ranges::binary_search(listed_keys_, key);
 }
 
 void Handshake::on_keys(LinkId link, Peer& peer, const ProveKeys& message) {

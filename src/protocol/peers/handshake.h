@@ -43,6 +43,7 @@ class Handshake {
   void prove_keys(LinkId link, Peer& peer);
   bool check_keys(Peer& peer) const;
   void recognise(Peer& peer);
+  bool is_listed(const PublicKey& key);
 
   Outbox& outbox_;
   const NodeSettings& settings_;
@@ -51,6 +52,8 @@ class Handshake {
   const std::uint64_t session_;
   std::map<Endpoint, Answer> answers_;  // While some link has that session.
   Bitmap met_;
+  std::weak_ptr<const Directory> sorted_from_;
+  std::vector<PublicKey> listed_keys_;  // Sorted, or each stranger's link would cost a pass over the directory.
 };
 
 }  // namespace driftway

@@ -90,7 +90,7 @@ void Restarts::look_for_proofs(bool is_calm) {
   std::erase_if(offers_, [](const auto& offer) { return offer.second.names.empty(); });
   if (!request_.choose(sources)) return;
   wanted_ = offers_.at(request_.link()).names.front();
-  received_ = {};
+  received_ = {open().network->id, committee_of(wanted_.base).value()};
   request_.ask(GetRestart{wanted_.first});
   request_.renew(Timeouts::earned_by(std::min(kPageBytes, usual_proof_bytes(open().state.roster.size()))));
 }
@@ -99,10 +99,7 @@ void Restarts::look_for_proofs(bool is_calm) {
 void Restarts::on_page(LinkId link, const RestartPage& page) {
   if (!request_.is_with(link) || page.epoch != wanted_.first || page.page != received_.size() / kPageBytes) return;
   const std::size_t relays = open().state.roster.size();
-  require(page.bytes.size() <= kPageBytes &&
-              received_.size() <= largest_state_bytes(relays) + usual_proof_bytes(kMostRelays),
-          "the proof of a restart is too long");
-  received_.insert(received_.end(), page.bytes.begin(), page.bytes.end());
+  received_.add(page.bytes);
   if (page.bytes.size() == kPageBytes) {
     request_.ask(GetRestart{wanted_.first, page.page + 1});
     if (received_.size() <= request_.attempts() * usual_proof_bytes(relays)) {
@@ -111,8 +108,8 @@ void Restarts::on_page(LinkId link, const RestartPage& page) {
     return;
   }
   request_.give_up_on(link);
-  const auto proof = [bytes = std::exchange(received_, {}), name = wanted_] {
-    auto read = decode<RestartProof>(bytes);
+  const auto proof = [pages = std::make_shared<const ProofPages>(std::exchange(received_, {})), name = wanted_] {
+    RestartProof read = pages->read();
     const RestartRecord& record = read.restart.record;
     require(record.base == name.base && !record.attempts.empty() && record.first_epoch() == name.first,
             "the restart is not the one that was offered");

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "log/restart_proof.h"
 #include "protocol/common/local_state.h"
+#include "protocol/sync/proof_pages.h"
 #include "protocol/sync/state_download.h"
 
 namespace driftway {
@@ -56,7 +56,7 @@ class Restarts {
   SteadyTime look_at_;
   PeerRequest request_{outbox_, peers_};
   Restarted::Name wanted_;
-  Bytes received_;
+  ProofPages received_;
   int checks_ = 0;  // Under way.
   std::optional<Adoption> adoption_;
   Lifetime lifetime_;

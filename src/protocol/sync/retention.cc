@@ -105,9 +105,9 @@ void Retention::on_message(LinkId link, const Message& message) {
     for (const auto& [seed, lots] : custody_.shares) listening.shares.push_back({seed, lots});
     peers_.charge(link, outbox_.send(std::span(&link, 1), listening));
   } else if (const auto* theirs = std::get_if<Holdings>(&message); theirs != nullptr && awaited_.contains(link)) {
-    offered_.emplace(link, *theirs);
+    offered_.emplace(link, theirs->up_to_about(local_.head.epoch));
   } else if (theirs != nullptr) {
-    take_offer(link, *theirs);
+    take_offer(link, theirs->up_to_about(local_.head.epoch));
   } else if (const auto* listening = std::get_if<Listening>(&message)) {
     if (offered_.contains(link) && awaited_.erase(link) != 0) hear(link, *listening);
   }
