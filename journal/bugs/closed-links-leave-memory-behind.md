@@ -1,4 +1,4 @@
-# Links that came and went could fill a node's memory
+# Strangers' links could fill a node's memory
 
 Status: fixed
 

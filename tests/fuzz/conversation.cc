@@ -67,7 +67,7 @@ class Conversation {
   explicit Conversation(const Scene& scene)
       : life_(history_.lives[scene.life % history_.lives.size()]), now_(life_.events.front().now) {
     host_.emplace(history_, life_);
-    replay(1 + scene.event % life_.events.size());
+    replay(events_before(scene.event));
     relay_ = faulty_relay(scene.relay);
     script_.emplace(relay_);
     script_->follow({});
@@ -99,6 +99,15 @@ class Conversation {
     std::optional<PublicKey> identity;
     std::deque<Message> heard;
   };
+
+  // Most events come just after a close, so half of the moments are picked by their time.
+  std::size_t events_before(std::uint16_t choice) const {
+    const std::vector<TimedEvent>& events = life_.events;
+    if (choice % 2 == 0) return 1 + choice / 2 % events.size();
+    const SteadyTime first = events.front().now.steady;
+    const SteadyTime time = first + (events.back().now.steady - first) * choice / UINT16_MAX;
+    return std::ranges::count_if(events, [&](const TimedEvent& each) { return each.now.steady <= time; });
+  }
 
   // Half of the time it is the leader, who has the most to say.
   std::uint32_t faulty_relay(std::uint8_t choice) const {
@@ -132,7 +141,7 @@ class Conversation {
         return script_->make_up_block(random, move.is_inflated());
       }
       case Verb::kPropose:
-        return say(move, script_->proposal(view + (move.choice % 4 == 0 ? 1 : 0)));
+        return propose(move, view + (move.choice % 8 == 0 ? 1 : 0));
       case Verb::kVote:
         return say(move, script_->vote(static_cast<VoteKind>(move.choice % 3), view + move.choice / 128));
       case Verb::kItem:
@@ -210,7 +219,7 @@ class Conversation {
   // Mostly that of the last move, so that an exchange can go on.
   std::optional<LinkId> line_of(const Move& move) {
     if (lines_.empty()) return std::nullopt;
-    if (move.line >= 192 || !lines_.contains(line_)) {
+    if (move.line >= 224 || !lines_.contains(line_)) {
       line_ = std::next(lines_.begin(), static_cast<int>(move.line % lines_.size()))->first;
     }
     return line_;
@@ -275,12 +284,22 @@ class Conversation {
       say(link, handshake[at], move.twist / 4 % 8 == at ? move : Move{});
   }
 
-  // The oldest request that has come over the link.
+  // As a leader does, who also says that it holds the block, and stays to answer for a while.
+  void propose(const Move& move, View view) {
+    const Move on_this_line{};
+    say(move, script_->proposal(view));
+    say(on_this_line, Progress{.epoch = script_->context().epoch(), .member = true, .blocks = {script_->block()}});
+    if (const std::optional<LinkId> link = line_of(on_this_line)) {
+      for (int answers = move.choice / 8 % 4; answers > 0; --answers) answer(link, {});
+    }
+  }
+
+  // Mostly the newest request that has come over the link.
   void answer(std::optional<LinkId> link, const Move& move) {
     while (link && lines_.contains(*link) && !lines_.at(*link).heard.empty()) {
       std::deque<Message>& heard = lines_.at(*link).heard;
-      std::optional<Message> reply = script_->answer(heard.front());
-      heard.pop_front();
+      std::optional<Message> reply = script_->answer(move.choice < 192 ? heard.back() : heard.front());
+      move.choice < 192 ? heard.pop_back() : heard.pop_front();
       if (reply) return say(*link, std::move(*reply), move);
     }
   }
@@ -361,6 +380,7 @@ Bytes input_of(const Scene& scene, const std::vector<Move>& moves) {
 }
 
 Bytes mutate_conversation(ByteView input, Random& random) {
+  if (random.below(8) == 0) return random_conversation(random);
   auto scene = take_head<Scene>(input);
   std::vector<Move> moves = moves_in(input);
   const auto at = static_cast<std::ptrdiff_t>(random.below(moves.size() + 1));
