@@ -120,7 +120,7 @@ std::vector<std::string> troubles(const Call& call) {
                     : !view.caught_up && view.is_behind() ? "The node is behind its peers"
                                                           : "Either too few of the committee are up and voting, or "
                                                             "this node is cut off from them, or its clock is fast"));
-    if (view.log_has_stalled() && !view.restart.endorsed) {
+    if (view.restart.is_stalled && view.waits_with_its_peers() && !view.restart.endorsed) {
       found.back() += fmt::format(". {}", what_ends_a_stall(view.restart.lacks_pledges));
     }
   } else if (view.is_paused) {

@@ -39,7 +39,7 @@ void RestartTrigger::see(const NodeView& view, Now now) {
   if (!overdue_since_ && (view.stage != Stage::kOpen || now.wall >= view.closes_at)) overdue_since_ = now.steady;
   is_stalled_ = allows_restart(view.rules, view.epoch) && view.stage != Stage::kSealed && overdue_since_ &&
                 now.steady >= *overdue_since_ + time_to_stall(network_->genesis);
-  if (is_stalled_ && view.log_has_stalled()) {
+  if (is_stalled_ && view.waits_with_its_peers()) {
     const bool lacks_pledges = view.restart.lacks_pledges;
     warn_once({}, fmt::format("epoch {} has stalled{}. {}", view.epoch.value,
                               lacks_pledges ? ", and waits for pledges" : "", what_ends_a_stall(lacks_pledges)));

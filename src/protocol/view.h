@@ -80,8 +80,8 @@ struct NodeView {
   std::shared_ptr<const Directory> directory;
 
   bool is_behind() const { return newest_heard > epoch; }
-  // Rather than only this node, by its line, its clock or its lag.
-  bool log_has_stalled() const { return restart.is_stalled && peers != 0 && !is_behind() && !peers_have_it_open; }
+  // If not, a stall may be this node's alone: by its line, its lag or its clock.
+  bool waits_with_its_peers() const { return peers != 0 && !is_behind() && !peers_have_it_open; }
   std::optional<Epoch> newest_table() const { return table ? table->epoch() : last_complete; }
 };
 

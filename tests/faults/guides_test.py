@@ -132,7 +132,7 @@ class Guides(NetworkTest):
         # restart_test.py has the restart itself.
         self.shell("cat n?/request.csv > founders.csv")
         swaps = {"--data data": "--data n1/data", "NAME": "trial", "HEX64": "5e" * 32, "TIME": utc(3600)}
-        printed = self.shell(script("restart.md", without="driftway-audit restart", swaps=swaps))
+        printed = self.shell(script("restart.md", without="driftway-audit restart", swaps=swaps | {":7402": ":7501"}))
         self.assertIn("id,", Path("dead.csv").read_text())
         self.assertRegex(printed, r"founders +4, of which [1-4] ha")
 
