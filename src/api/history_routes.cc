@@ -137,7 +137,7 @@ Sheet alarms_sheet(const Call& call) {
 Epoch examined_epoch(const Call& call) {
   const Epoch epoch = call.epoch();
   if (call.text("epoch") != "latest" || epoch == Epoch{0}) return epoch;
-  std::vector<EpochNote> last_two = call.sources.history->notes({epoch - 1, epoch + 1});
+  std::vector<EpochNote> last_two = call.sources.history->notes({call.gaps().before(epoch), epoch + 1});
   std::erase_if(last_two, [](const EpochNote& note) { return !note.alarms || !note.complete; });
   return last_two.empty() ? epoch : last_two.back().epoch;
 }
@@ -148,6 +148,9 @@ Sheet alarmed_relays_sheet(const Call& call) {
   const Statement statement = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement;
   const std::optional<EpochNote> note = call.sources.history->note(epoch);
   const std::vector<Alarm> alarms = call.sources.history->alarms(epoch);
+  if (call.skipped_by(epoch)) {
+    throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is an orphan, and no node examines those", epoch.value);
+  }
   if (statement.complete && (!note || !note->alarms)) {
     throw HttpError(HttpStatus::kNotFound, "epoch",
                     "this node has not examined epoch {}. It does so soon after it has that epoch and the {} before it",

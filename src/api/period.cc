@@ -52,7 +52,8 @@ Period::Period(const Call& call)
       notes_(with_likely_dates(call.sources.history->notes({{}, call.view.epoch + 1}))),
       end_of_log_(end_of_any_log(call)),
       epoch_length_(call.genesis().epoch_length),
-      is_level_(call.view.caught_up) {
+      is_level_(call.view.caught_up),
+      gaps_(call.gaps()) {
   if (from_ && to_ && from_->index() == to_->index() && *from_ > *to_) {
     throw HttpError(HttpStatus::kBadRequest, "from", "`from` is later than `to`");
   }
@@ -145,8 +146,8 @@ EpochNote Period::verdict_at(const Bound& bound, const char* name) const {
     }
   }
   if (epoch != nullptr && note.epoch != *epoch) {
-    throw HttpError(HttpStatus::kNotFound, name,
-                    "epoch {} was incomplete. The last verdict before it is that of epoch {}", epoch->value,
+    throw HttpError(HttpStatus::kNotFound, name, "epoch {} was {}. The last verdict before it is that of epoch {}",
+                    epoch->value, gaps_.that_skips(*epoch) != nullptr ? "skipped by a restart" : "incomplete",
                     note.epoch.value);
   }
   return note;

@@ -48,6 +48,7 @@ class Period {
   Epoch end_of_log_;
   Seconds epoch_length_;
   bool is_level_;
+  Gaps gaps_;
 };
 
 }  // namespace driftway

@@ -52,6 +52,10 @@ class LayoutTest(unittest.TestCase):
             found = {str(file.with_suffix("")) for file, text in texts.items() if f"#include {header}" in text}
             self.assertLessEqual(found, known, header)
 
+    def test_the_protocol_asks_gaps_for_the_epoch_before(self) -> None:
+        files = [*(SOURCE / "protocol").rglob("*.h"), *(SOURCE / "protocol").rglob("*.cc")]
+        self.assertEqual([file.name for file in files if re.search(r"epoch(\(\))? - 1\b", file.read_text())], [])
+
     def test_the_clients_core_has_no_files_threads_or_clock(self) -> None:
         core = [file for folder in ("client", "capi/core") for file in (SOURCE / folder).iterdir() if file.is_file()]
         self.assertGreater(len(core), 30)

@@ -200,6 +200,11 @@ TEST_F(RestartedLog, AGapIsNamedAlikeWhicheverProofTheNodeHas) {
   EXPECT_EQ(get("restarts/6").status, HttpStatus::kOk);
 }
 
+TEST_F(RestartedLog, NoAnswerTakesASkippedNumberForAnEpochOfTheLine) {
+  EXPECT_THAT(*get("epochs/3/alarms.json").body, HasSubstr("is an orphan"));
+  EXPECT_THAT(*get("history/changes.json?from=9").body, HasSubstr("epoch 9 was skipped by a restart"));
+}
+
 }  // namespace
 }  // namespace restarted_log_test
 }  // namespace driftway::testing

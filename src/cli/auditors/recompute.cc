@@ -28,6 +28,8 @@ Source open_node(const Egress& egress, const LogOptions& options, const std::sha
   const Epoch epoch =
       named ? *named : checked(remote->last_complete([](const std::string& notice) { tell("{}", notice); }));
   if (remote->get({Table::kOpenings, epoch})) return {std::move(remote), epoch};
+  if (const Gaps gaps = Gaps::of(*remote); gaps.that_skips(epoch) != nullptr && !gaps.may_be_orphan(epoch))
+    throw Error("there is no epoch {}: a restart has skipped that number", epoch.value);
   const Epoch latest = checked(remote->last_complete());
   if (epoch >= latest) return {std::move(remote), epoch};
   tell("{} does not keep epoch {}: asking the nodes that do", options.node, epoch.value);
@@ -39,7 +41,7 @@ Source open_source(const LogOptions& options, const std::shared_ptr<const Networ
                                        : open_node(options.egress(), options, network);
   if (const Gaps gaps = Gaps::of(*source.archive); const Gap* gap = gaps.that_skips(source.epoch)) {
     tell("the restart at epoch {} left epoch {} out of the log. If it was sealed, it is an orphan",
-         gap->proven_under.value, source.epoch.value);
+         gap->record.first_epoch().value, source.epoch.value);
   }
   return source;
 }
