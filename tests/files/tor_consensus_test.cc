@@ -61,11 +61,12 @@ TEST(TorConsensus, IsReadInEitherFlavour) {
     EXPECT_EQ(consensus.valid_until, parse_utc("2027-01-08T16:00:00Z"));
     EXPECT_EQ(consensus.known_flags.size(), 6U);
     ASSERT_EQ(consensus.routers.size(), 2U);
-    EXPECT_THAT(consensus.routers[0], ::testing::FieldsAre("ada", "000102030405060708090A0B0C0D0E0F10111213",
-                                                           parse_addresses("192.0.2.1 2001:db8::1"),
-                                                           ElementsAre("Exit", "Fast", "Running", "Valid"), 1200));
+    EXPECT_THAT(consensus.routers[0],
+                ::testing::FieldsAre("ada", "000102030405060708090A0B0C0D0E0F10111213",
+                                     parse_addresses("192.0.2.1 2001:db8::1"),
+                                     ElementsAre("Exit", "Fast", "Running", "Valid"), 1200, 443, 443));
     EXPECT_THAT(consensus.routers[1], ::testing::FieldsAre("ben", std::string(40, 'F'), parse_addresses("192.0.2.2"),
-                                                           ElementsAre("Running"), 0));
+                                                           ElementsAre("Running"), 0, 9001, 0));
   }
 }
 
