@@ -501,6 +501,7 @@ components:
         first_epoch: *whole
         last_epoch: *whole
         epochs_missing: &epochsMissing {type: integer, description: Those of the period that this node cannot answer for.}
+        missing: &missingRuns {type: array, description: "Those epochs, as the first and last of each run.", items: {type: array, items: {type: integer}}}
         behind: &behind {type: boolean, description: "The node lacks the newest epochs that were asked for, so the answer is out of date."}
         rows:
           type: array
@@ -528,6 +529,7 @@ components:
         first_epoch: *whole
         last_epoch: *whole
         epochs_missing: *epochsMissing
+        missing: *missingRuns
         behind: *behind
         rows:
           type: array
@@ -586,6 +588,7 @@ components:
         first_epoch: *whole
         last_epoch: *whole
         epochs_missing: *epochsMissing
+        missing: *missingRuns
         behind: *behind
         rows:
           type: array

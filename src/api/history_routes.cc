@@ -13,11 +13,23 @@ namespace driftway {
 namespace history {
 namespace {
 
-Json about(const Period& period, std::size_t known) {
+// `known` are the notes of the epochs that the sheet answers for.
+Json about(const Period& period, std::span<const EpochNote> known) {
   const EpochRange epochs = period.epochs();
+  Json missing = Json::array();
+  Epoch next = epochs.first;
+  const auto miss_up_to = [&](Epoch end) {
+    if (next < end) missing.push_back(Json::array({next, end - 1}));
+  };
+  for (const EpochNote& note : known) {
+    miss_up_to(note.epoch);
+    next = note.epoch + 1;
+  }
+  miss_up_to(epochs.end);
   return {{"first_epoch", epochs.first},
           {"last_epoch", epochs.end - 1},
-          {"epochs_missing", epochs.end.value - epochs.first.value - known},
+          {"epochs_missing", epochs.end.value - epochs.first.value - known.size()},
+          {"missing", missing},
           {"behind", period.is_behind()}};
 }
 
@@ -56,7 +68,7 @@ Sheet relay_sheet(const Call& call) {
     const bool has_closed = note != notes.end() && note->epoch == epoch && !call.sources.history->is_skipped(epoch);
     return has_closed ? Json(utc_text(note->closed_at)) : Json();
   };
-  Sheet sheet{about(period, notes.size()),
+  Sheet sheet{about(period, notes),
               {"first_epoch", "last_epoch", "first_closed_at", "last_closed_at", "claimed_country", "claimed_lat",
                "claimed_lon", "status", "reason", "basis"}};
   sheet.about["id"] = id;
@@ -73,7 +85,7 @@ Sheet epochs_sheet(const Call& call) {
   const EpochRange asked = period.epochs();
   const std::vector<EpochNote> notes = call.sources.history->notes(asked);
   Sheet sheet{
-      about(period, notes.size()),
+      about(period, notes),
       {"epoch", "closed_at", "state", "relays", "verified", "by_other_places", "unverified", "rejected", "alarms"}};
   for (auto next = notes.begin(); const auto& [verified, by_other_places, unverified, rejected] :
                                   call.sources.history->tallies(countries.places(), notes)) {
@@ -118,9 +130,9 @@ Sheet alarms_sheet(const Call& call) {
   const Period period(call);
   const EpochRange asked = period.epochs();
   Sheet sheet{.columns = {"epoch", "closed_at", "claimed_country", "signs", "relays"}};
-  std::size_t examined = 0;
+  std::vector<EpochNote> examined;
   for (const EpochNote& note : call.sources.history->notes(asked)) {
-    if (note.alarms || call.sources.history->is_skipped(note.epoch)) ++examined;
+    if (note.alarms || call.sources.history->is_skipped(note.epoch)) examined.push_back(note);
     if (!note.alarms || !period.fits_date_of(note.epoch)) continue;
     for (const AlarmNote& alarm : *note.alarms) {
       if (!is_among(countries, alarm.country)) continue;
@@ -130,6 +142,8 @@ Sheet alarms_sheet(const Call& call) {
     check_length(call, sheet.rows.size());
   }
   sheet.about = about(period, examined);
+  // A node that has skipped has the newest verdicts well before it can examine any.
+  if (period.lacks_its_end_from(examined.empty() ? asked.first : examined.back().epoch + 1)) sheet.about["behind"] = true;
   return sheet;
 }
 

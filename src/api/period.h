@@ -32,6 +32,8 @@ class Period {
   std::uint32_t epochs_past_history() const;
   // Those are more than the one that a node has only just sealed, so the answer is out of date.
   bool is_behind() const { return epochs_past_history() > (is_level_ ? 1 : 0); }
+  // The same, for an answer that lacks every epoch from `first` on.
+  bool lacks_its_end_from(Epoch first) const { return first + (is_level_ && end() == end_of_log_ ? 1 : 0) < end(); }
 
  private:
   using Bound = std::variant<Epoch, WallTime>;

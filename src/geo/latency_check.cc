@@ -81,7 +81,7 @@ std::vector<SuspectHost> check_samples(std::span<const Position> hosts, std::spa
   std::vector<SuspectHost> suspects = find_suspects(contradicted);
   const bool few_explain_it = suspects.size() <= std::max<std::size_t>(hosts.size() / 4, 1);
   if (beats_light.holds() && !few_explain_it) {
-    throw Error(
+    throw BeatsLight(
         "most round trips between places are faster than light in fibre, and it takes {} of the {} positions being "
         "wrong to explain that. Are the times in seconds, or one way? They must be round trips in milliseconds",
         suspects.size(), hosts.size());

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/error.h"
 #include "geo/claim.h"
 #include "geo/latency_model.h"
 
@@ -19,6 +20,12 @@ struct LatencySample {
 struct SuspectHost {
   std::uint32_t host = 0;
   std::uint32_t impossible_samples = 0;  // With hosts that come later in the list, or are not in it.
+};
+
+// Too many times beat light. Of the signs of a wrong unit, false positions alone can also give this one.
+class BeatsLight : public Error {
+ public:
+  using Error::Error;
 };
 
 // Returns the few hosts, worst first, without which no sample is impossible. A host's samples of itself are ignored.

@@ -15,6 +15,13 @@ namespace {
 // With the historian's waits between them, they take over four minutes. A disk that was only away is back by then.
 constexpr int kTriesToRead = 10;
 
+// An earlier copy may be all that is left of older epochs.
+std::string unused_name(const std::string& wanted) {
+  std::string name = wanted;
+  for (int copy = 2; std::filesystem::exists(name); ++copy) name = fmt::format("{}-{}", wanted, copy);
+  return name;
+}
+
 class IndexFile final : public Store {
  public:
   explicit IndexFile(const std::filesystem::path& file) : name_(file) {}
@@ -59,11 +66,10 @@ class IndexFile final : public Store {
     is_open_ = false;
     reader_.connection.reset();
     writer_.connection.reset();
-    if (std::filesystem::exists(name_)) {
-      std::filesystem::remove(name_ + ".damaged");
-      std::filesystem::rename(name_, name_ + ".damaged");
+    const std::string aside = unused_name(name_ + ".damaged");
+    for (const char* suffix : {"", "-wal"}) {
+      if (std::filesystem::exists(name_ + suffix)) std::filesystem::rename(name_ + suffix, aside + suffix);
     }
-    std::filesystem::remove(name_ + "-wal");
     std::filesystem::rename(fresh, name_);
     is_damaged_ = has_failed_a_read_ = false;
     failed_tries_ = 0;

@@ -56,23 +56,29 @@ std::vector<Pair> contradictions_among(std::vector<Pair> pairs, std::span<const 
                                        std::size_t first_trusted, const StudyRoster& roster, const Schedule& schedule,
                                        const Measurements& times) {
   const auto is_verified = [&](std::uint32_t host) { return findings[host].status == Status::kVerified; };
-  std::vector<std::size_t> accusers(findings.size());
-  std::vector<std::size_t> verified_accused(findings.size());
-  for (const auto [witness, host] : pairs) {
-    ++accusers[host];
-    verified_accused[witness] += is_verified(host) ? 1 : 0;
-  }
   const auto counts = [&](std::uint32_t witness) { return witness >= first_trusted || is_verified(witness); };
   const Measurements heard = incoming(schedule, times);
   const auto ping_in = [&](std::uint32_t entry) {
     return PlacedPing{roster.claims[schedule.partners[entry].value].position, heard[entry].time()};
   };
-  const auto is_outvoted = [&](Pair pair) {
+  const auto ping_of = [&](Pair pair) { return ping_in(entry_of(schedule, {pair.b}, {pair.a}).value()); };
+  const auto pings_to = [&](std::uint32_t host) {
     std::vector<PlacedPing> pings;
-    for (std::uint32_t entry = schedule.first[pair.b]; entry < schedule.first[pair.b + 1]; ++entry) {
+    for (std::uint32_t entry = schedule.first[host]; entry < schedule.first[host + 1]; ++entry) {
       if (heard[entry].answered() && counts(schedule.partners[entry].value)) pings.push_back(ping_in(entry));
     }
-    const PlacedPing accuser = ping_in(entry_of(schedule, {pair.b}, {pair.a}).value());
+    return pings;
+  };
+  std::vector<std::size_t> accusers(findings.size());
+  std::vector<std::size_t> verified_accused(findings.size());
+  for (const Pair pair : pairs) {
+    ++accusers[pair.b];
+    if (is_verified(pair.b) && (pair.a < first_trusted || conflicts_of(ping_of(pair), pings_to(pair.b)) > 0))
+      ++verified_accused[pair.a];
+  }
+  const auto is_outvoted = [&](Pair pair) {
+    const std::vector<PlacedPing> pings = pings_to(pair.b);
+    const PlacedPing accuser = ping_of(pair);
     if (accusers[pair.b] > most_misplaced(pings.size()) ||
         has_its_town_behind_it(accuser, pings, roster.claims[pair.b].position))
       return false;

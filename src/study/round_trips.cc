@@ -23,6 +23,10 @@ Microseconds positive_time(double milliseconds, std::string_view column) {
   return Microseconds{std::max(std::llround(std::min(milliseconds, kLongestMs) * 1000), 1LL)};
 }
 
+bool is_address(std::string_view alias) {
+  return alias.contains(':') || alias.find_first_not_of("0123456789.") == std::string_view::npos;
+}
+
 // A large roster's ids do not fit in the cache. Looked up in batches, their misses overlap.
 class SampleReader {
  public:
@@ -30,7 +34,11 @@ class SampleReader {
       : hosts_(roster.ids.size()), other_targets_(targets.others), lines_(roster.lines), is_sought_(hosts_) {
     index_of_.reserve(roster.ids.size());
     for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) index_of_.emplace(roster.ids[relay], relay);
-    for (const auto& [alias, id] : roster.ids_by_alias) index_of_.emplace(alias, std::uint32_t{index_of_.at(id)});
+    for (const auto& [alias, id] : roster.ids_by_alias) {
+      const std::uint32_t host = index_of_.at(id);
+      index_of_.emplace(alias, host);
+      if (is_address(alias)) with_listed_address_.emplace(host, alias.contains(':'));
+    }
     for (const std::string& id : targets.sought) is_sought_[index_of_.at(id)] = true;
     samples_.reserve(roster.ids.size() * kMostPartners);
   }
@@ -104,6 +112,7 @@ class SampleReader {
   }
 
   // A resolver that filters or lies sends a few probes to some machine near them, whose quick reply would accuse.
+  // Where the roster gives the host's address, these went to another. Otherwise the usual addresses are the host's.
   void add_pings_by_name(std::string_view file, const Notice& notice) {
     const auto probes_of = [](const auto& address) {
       const auto probes = std::views::transform(address.second, &Row::from);
@@ -111,17 +120,18 @@ class SampleReader {
     };
     for (const auto& [target, by_address] : std::exchange(by_name_, {})) {
       const std::size_t most = std::ranges::max(std::views::transform(by_address, probes_of));
+      const bool is_listed = with_listed_address_.contains({find(target.first).value(), target.second});
       std::size_t astray = 0;
       for (const auto& address : by_address) {
-        if (probes_of(address) * kUsualToRareAddress < most) {
+        if (is_listed || probes_of(address) * kUsualToRareAddress < most) {
           astray += address.second.size();
           continue;
         }
         for (const Row& row : address.second) add(row.from, target.first, row.time, row.line);
       }
       if (astray > 0)
-        notice(fmt::format("{}: results ignored in which {} led to an address that few probes got: {}", file,
-                           quoted_text(target.first), astray));
+        notice(fmt::format("{}: results ignored in which {} led to an address that {}: {}", file,
+                           quoted_text(target.first), is_listed ? "is not its own" : "few probes got", astray));
     }
   }
 
@@ -166,6 +176,7 @@ class SampleReader {
   const ProbeLines& lines_;
   std::vector<bool> is_sought_;
   boost::unordered_flat_map<std::string, std::uint32_t> index_of_;
+  std::set<std::pair<std::uint32_t, bool>> with_listed_address_;  // A host, and whether that address is IPv6.
   // By name and whether it is IPv6, and then by address.
   std::map<std::pair<std::string, bool>, std::map<std::string, std::vector<Row>>> by_name_;
   std::array<Row, 64> batch_;

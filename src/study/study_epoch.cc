@@ -23,6 +23,18 @@ Rules proof_alone() {
   return sixth_rules(*kCredulous);
 }
 
+// Whether most pings cannot have reached the same place as their target's quickest. It reads no target's claim.
+bool mostly_conflict(const std::vector<Position>& places, std::span<const LatencySample> samples) {
+  std::vector<PlacedPing> quickest(places.size(), {{}, Microseconds::max()});
+  for (const auto& [from, to, time] : samples) {
+    if (time < quickest[to].time) quickest[to] = {places[from], time};
+  }
+  const auto conflicts = [&](const LatencySample& ping) {
+    return conflicts_of({places[ping.from], ping.time}, {&quickest[ping.to], 1}) > 0;
+  };
+  return 2 * std::ranges::count_if(samples, conflicts) > std::ssize(samples);
+}
+
 }  // namespace
 
 StudyEpoch::StudyEpoch(StudySources sources, Notice notice) : sources_(std::move(sources)), notice_(std::move(notice)) {
@@ -157,7 +169,13 @@ void StudyEpoch::check_physics() {
   keep_counted(counted, draw_.schedule, measurements_);
   std::erase_if(counted,
                 [&](const LatencySample& each) { return each.to >= has_claim_.size() || !has_claim_[each.to]; });
-  const std::vector<SuspectHost> suspects = check_samples(roster_.positions(), counted);
+  std::vector<SuspectHost> suspects;
+  try {
+    suspects = check_samples(roster_.positions(), counted);
+  } catch (const BeatsLight&) {  // Beside trusted hosts any number of claims may be false, so only those hosts show a wrong unit.
+    if (sources_.trusted.empty() || mostly_conflict(roster_.positions(), counted)) throw;
+    notice_("most claims would need signals faster than light in fibre. Check that the times are whole round trips");
+  }
   if (suspects.empty()) return;
   notice_(
       fmt::format("relays whose claims or times would need signals faster than light in fibre: {} of {}, above all {}",

@@ -238,6 +238,18 @@ TEST_F(HistoryRoutes, NeitherAnIncompleteEpochNorAnOldOnePassesForTheLatestAlarm
   EXPECT_EQ(json("epochs/held/alarms.json")["behind"], true);
 }
 
+TEST_F(HistoryRoutes, AlarmsAreBehindWhileTheNewestEpochsAreUnexaminedAndNameWhatIsMissing) {
+  serve({{"ada", "v??vvv"}});
+  index->add_alarms({1}, {});
+  EXPECT_EQ(json("history/epochs.json")["behind"], false);
+  EXPECT_EQ(json("history/epochs.json")["missing"], Json::parse("[[2, 3]]"));
+  EXPECT_EQ(json("history/alarms.json")["missing"], Json::parse("[[2, 6]]"));
+  for (const auto& [query, is_behind] : {std::pair("", true), {"from=4", true}, {"to=4", true}, {"to=1", false}})
+    EXPECT_EQ(json(std::string("history/alarms.json?") + query)["behind"], is_behind) << query;
+  index->add_alarms({5}, {});
+  EXPECT_EQ(json("history/alarms.json")["behind"], false) << "the newest is examined in a moment";
+}
+
 TEST_F(HistoryRoutes, NoCacheCanGoOnSayingThatTheNodeIsLevel) {
   serve({{"ada", "vvv"}});
   const HttpResponse level = api.answer({.target = "/v1/history/alarms.csv"});

@@ -88,6 +88,7 @@ TEST_F(IndexFileTest, LosesNothingToAFlippedBitInEitherCopyOfAKey) {
   const Bytes name = encode(key_of(5));
   expect_it_is_mended_after_a_flip_of(read_file(file).find(text_of(name)) + name.size() - 1);
   expect_it_is_mended_after_a_flip_of(read_file(file).rfind(text_of(name)) + name.size() - 1);
+  EXPECT_TRUE(fs::exists(scratch / "history.damaged") && fs::exists(scratch / "history.damaged-2"));
 }
 
 TEST_F(IndexFileTest, LosesNothingToAHeaderThatForbidsWriting) { expect_it_is_mended_after_a_flip_of(18); }

@@ -157,6 +157,42 @@ class Atlas(unittest.TestCase):
             (row,) = self.judge(trusted=PROBES, roster=roster, rtts=pings)
             self.assertEqual(row["status"], "verified")
 
+    def trusted_files(self, claims, truth, probes_in_a_town=3, digits=2):
+        """CSV files in which probes in seven European towns ping each claimant. All of those are at `truth`."""
+        probes = {f"p{n}-{k}": (c, y + k / 10, x) for n, (c, y, x) in enumerate(TOWNS[:7]) for k in range(probes_in_a_town)}
+        pings = [(a, b, round(1 + km(probes[a], truth) / 60, digits)) for a in probes for b in claims]
+
+        def as_csv(header, rows):
+            return "\n".join([header, *(",".join(map(str, row)) for row in rows)]).encode()
+
+        hosts = [as_csv("id,country,lat,lon", [(id, *at) for id, at in each.items()]) for each in (probes, claims)]
+        return {"trusted": hosts[0], "roster": hosts[1], "rtts": as_csv("from,to,rtt_ms", pings)}
+
+    def test_no_number_of_small_lies_discredits_the_probes_that_expose_them(self):
+        for liars in (1, 6):
+            files = self.trusted_files({f"liar{n}": TOWNS[2] for n in range(liars)}, TOWNS[0])
+            self.assertEqual([row["status"] for row in self.judge(**files)], liars * ["rejected"])
+
+    def test_claims_that_are_all_false_are_rejected_and_times_in_seconds_are_still_refused(self):
+        files = self.trusted_files({f"vpn{n}": TOWNS[7 + n % 3] for n in range(20)}, TOWNS[0], probes_in_a_town=2)
+        self.assertEqual([row["status"] for row in self.judge(**files)], 20 * ["rejected"])
+        header, *rows = (row.rsplit(",", 1) for row in files["rtts"].decode().splitlines())
+        files["rtts"] = "\n".join([",".join(header), *(f"{ends},{float(ms) / 1000}" for ends, ms in rows)]).encode()
+        self.assertIn("in seconds", self.attempt("judge", **files).stderr)
+
+    def test_the_order_of_the_pings_changes_nothing(self):
+        files = self.trusted_files({f"host{n}": TOWNS[0] for n in range(5)}, ("DE", 50.2, 8.7), digits=0)
+        header, *rows = files["rtts"].splitlines()
+        self.assertEqual(self.judge(**files), self.judge(**files | {"rtts": b"\n".join([header, *reversed(rows)])}))
+
+    def test_a_ping_to_another_address_than_an_anchors_does_not_count_for_it(self):
+        anchor = {"id": 7, "probe": 9007, "fqdn": "a.example", "ip_v4": TARGET, "country": "NL"}
+        anchor["geometry"] = {"coordinates": [5.2, 52.2]}
+        blocked = pings_to(TOWNS[9], "203.0.113.99")
+        pings = [(blocked if n % 10 == 9 else pings_to(TOWNS[1]))[n] for n in range(40)]
+        (row,) = self.judge(trusted=PROBES, rtts=pings, roster=[anchor])
+        self.assertEqual(row["status"], "verified")
+
     def test_the_few_probes_of_one_town_get_an_anycast_claim_rejected(self):
         roster = f"id,country,lat,lon\n{TARGET},DE,50.1,8.7\n".encode()
         trusted = [each for each in PROBES if each["country_code"] != "BR" or each["id"] < 6030]

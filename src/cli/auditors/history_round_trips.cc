@@ -152,7 +152,7 @@ void print_round_trips(const HistoryOptions& options) {
   if (!has_relay) throw Error("--relay: no relay of those epochs has the id or address {}", quoted_text(name));
   trips.value().finish();
   if (!options.verdicts.empty()) write_file_atomically(options.verdicts, findings.take());
-  if (epochs.empty()) tell("no epoch closed in that period");
+  if (epochs.empty() && is_whole) tell("no epoch closed in that period");
   if (is_whole) return;
   throw Error("the node is behind{}: ask another node{}",
               is_period ? ", or its history lacks some of that period" : ", or the log has stalled",

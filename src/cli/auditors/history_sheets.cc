@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "cli/auditors/history.h"
@@ -117,6 +119,16 @@ std::string aligned_text(const Json& rows) {
   return text;
 }
 
+// As " (3, 7 to 9)". Earlier releases do not say which they are.
+std::string missing_in(const Json& sheet) {
+  std::vector<std::string> runs;
+  for (const Json& run : sheet.value("missing", Json::array())) {
+    if (!run.is_array() || run.size() != 2 || !run[0].is_number_unsigned() || !run[1].is_number_unsigned()) return "";
+    runs.push_back(run[0] == run[1] ? run[0].dump() : run[0].dump() + " to " + run[1].dump());
+  }
+  return runs.empty() ? "" : fmt::format(" ({})", fmt::join(runs, ", "));
+}
+
 // What the rows themselves do not say.
 std::string scope_of(const NodesSheet& found) {
   const Json& sheet = found.sheet;
@@ -131,8 +143,8 @@ std::string scope_of(const NodesSheet& found) {
   }
   text += fmt::format("epoch {} to {}", field("first_epoch"), field("last_epoch"));
   if (found.epochs_missing == 0) return text;
-  return fmt::format("{}, but {} cannot answer for {} of those epochs: an archive node may", text, found.node,
-                     found.epochs_missing);
+  return fmt::format("{}, but {} cannot answer for {} of those epochs{}: an archive node may", text, found.node,
+                     found.epochs_missing, missing_in(sheet));
 }
 
 }  // namespace
@@ -151,6 +163,7 @@ ListedEpochs epochs_in_period(const HistoryOptions& options) {
   // A node that is level lacks the epoch that it has only just sealed.
   const bool lacks_only_the_last = found.epochs_missing == 1 && !listed.epochs.empty() &&
                                    found.sheet.value("last_epoch", Json()) > listed.epochs.back().value;
+  if (found.epochs_missing > 0 && !lacks_only_the_last) tell("{}", scope_of(found));
   listed.is_whole = !found.is_behind && (found.epochs_missing == 0 || lacks_only_the_last);
   return listed;
 }
