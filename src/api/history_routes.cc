@@ -143,7 +143,8 @@ Sheet alarms_sheet(const Call& call) {
   }
   sheet.about = about(period, examined);
   // A node that has skipped has the newest verdicts well before it can examine any.
-  if (period.lacks_its_end_from(examined.empty() ? asked.first : examined.back().epoch + 1)) sheet.about["behind"] = true;
+  if (period.lacks_its_end_from(examined.empty() ? asked.first : examined.back().epoch + 1))
+    sheet.about["behind"] = true;
   return sheet;
 }
 

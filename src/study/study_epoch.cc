@@ -172,7 +172,8 @@ void StudyEpoch::check_physics() {
   std::vector<SuspectHost> suspects;
   try {
     suspects = check_samples(roster_.positions(), counted);
-  } catch (const BeatsLight&) {  // Beside trusted hosts any number of claims may be false, so only those hosts show a wrong unit.
+  } catch (const BeatsLight&) {  // Beside trusted hosts any number of claims may be false, so only those hosts show a
+                                 // wrong unit.
     if (sources_.trusted.empty() || mostly_conflict(roster_.positions(), counted)) throw;
     notice_("most claims would need signals faster than light in fibre. Check that the times are whole round trips");
   }

@@ -159,7 +159,9 @@ class Atlas(unittest.TestCase):
 
     def trusted_files(self, claims, truth, probes_in_a_town=3, digits=2):
         """CSV files in which probes in seven European towns ping each claimant. All of those are at `truth`."""
-        probes = {f"p{n}-{k}": (c, y + k / 10, x) for n, (c, y, x) in enumerate(TOWNS[:7]) for k in range(probes_in_a_town)}
+        probes = {
+            f"p{n}-{k}": (c, y + k / 10, x) for n, (c, y, x) in enumerate(TOWNS[:7]) for k in range(probes_in_a_town)
+        }
         pings = [(a, b, round(1 + km(probes[a], truth) / 60, digits)) for a in probes for b in claims]
 
         def as_csv(header, rows):

@@ -48,7 +48,9 @@ async function banner(page: Page): Promise<void> {
 
 async function back(page: Page): Promise<void> {
   const ids = [...Array.from({ length: 60 }, (_, at) => `a${at}`), "ben"];
-  const rows = ids.map((id) => ({ id, claimed_lat: 50.1, claimed_lon: 8.7, signs: "shifted" }));
+  const rows = ["IS", "DE"].flatMap((claimed_country) =>
+    ids.map((id) => ({ id, claimed_country, claimed_lat: 50.1, claimed_lon: 8.7, signs: "shifted" })),
+  );
   await amend(page, "**/history/alarms.json*", () => ({ rows: [alarm("IS", 99), alarm("DE", 61)] }));
   await amend(page, "**/epochs/*/alarms.json*", () => ({ rows }));
   await page.goto(`${PAGE}#/?view=alarms&to=${DIED}`);
