@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a model. Reading the code showed that a node then had no copy to start on, and would take an older edition from each maintainer who had moved in the list.
+- **Found by** a model. Once a maintainer was removed or moved, a node had no copy to start on while the sites were down. It would also take an older edition from each maintainer who had moved in the list.
 - **Cause.** Spare copies were named by their place in the list.
 - **Mended.** Each maintainer gets the newest spare that its key has signed, whatever that file's number.
 - **Test.** `Following.ASpareStaysWithItsKeyWhenTheSettingsChange`.

@@ -17,8 +17,11 @@ std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& arch
 }
 
 std::optional<CommitteeKeys> proven_committee(const Network& network, const Archive& archive, Epoch epoch) {
+  return proven_committee(network, archive, Term::first_of(network), epoch);
+}
+
+std::optional<CommitteeKeys> proven_committee(const Network& network, const Archive& archive, Term term, Epoch epoch) {
   const Gaps gaps = Gaps::of(archive);
-  Term term = Term::first_of(network);
   const auto cross_to = [&](Epoch later) {
     while (later >= term.end()) {
       auto crossing = checked_crossing(network, archive, gaps, {term.start, term.end()}, term.committee, later);
@@ -28,7 +31,7 @@ std::optional<CommitteeKeys> proven_committee(const Network& network, const Arch
     }
     return true;
   };
-  for (const Handover& handover : load_handovers<Handover>(term.epochs, archive, {}, epoch, gaps)) {
+  for (const Handover& handover : load_handovers<Handover>(term.epochs, archive, term.start, epoch, gaps)) {
     if (!cross_to(handover.seal.statement.epoch)) return std::nullopt;
     const bool is_base = gaps.that_skips(term.end()) != nullptr;  // Then its successor sealed an orphan at most.
     if (!is_base || epoch < term.end() + term.epochs) term.hand_over(handover);

@@ -53,5 +53,8 @@ std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& arch
 // The committee of `epoch`, by the archive's handovers and restarts from genesis. Empty if it lacks one. Throws
 // Invalid.
 std::optional<CommitteeKeys> proven_committee(const Network& network, const Archive& archive, Epoch epoch);
+// The same from a term that is trusted. An archive may answer differently each time, so two walks from genesis need not
+// be of one log.
+std::optional<CommitteeKeys> proven_committee(const Network& network, const Archive& archive, Term term, Epoch epoch);
 
 }  // namespace driftway

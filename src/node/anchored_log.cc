@@ -5,15 +5,15 @@ namespace driftway {
 void check_against_checkpoint(const Network& network, const Archive& archive, const TrustedCommittee& trusted,
                               const Statement& statement) {
   const Gaps gaps = Gaps::of(archive);
-  const auto committee_of = [&](Epoch epoch) {
-    std::optional<CommitteeKeys> committee = proven_committee(network, archive, epoch);
+  const auto committee_of = [&](const Term& from, Epoch epoch) {
+    std::optional<CommitteeKeys> committee = proven_committee(network, archive, from, epoch);
     if (!committee) throw Error("this copy of the log does not hold the committee of epoch {}", epoch.value);
     return std::move(*committee);
   };
   const Epoch start = network.genesis.term_start(trusted.epoch);
   require(gaps.that_skips(start) == nullptr, "a restart in this log has passed over the checkpoint's committee");
-  CommitteeKeys committee = committee_of(start);
-  require(committee_hash(committee) == trusted.hash, "this log has another committee than the checkpoint names");
+  const Term anchor{network.id, network.genesis.term_epochs, start, committee_of(Term::first_of(network), start)};
+  require(committee_hash(anchor.committee) == trusted.hash, "this log has another committee than the checkpoint names");
 
   const auto decision_of = [&](Epoch epoch) {
     return archive.load_required<Decision>(Table::kDecision, epoch, "decision");
@@ -21,7 +21,7 @@ void check_against_checkpoint(const Network& network, const Archive& archive, co
   Epoch epoch = std::max(start, statement.epoch);
   const Decision vouched = decision_of(epoch);
   require(vouched.header.epoch == epoch, "a decision is of another epoch");
-  vouched.check(network.id, epoch == start ? committee : committee_of(epoch));
+  vouched.check(network.id, committee_of(anchor, epoch));
   Header header = vouched.header;
   while (epoch > statement.epoch) {
     Digest named = header.previous_block;
