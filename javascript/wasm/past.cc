@@ -3,6 +3,7 @@
 #include <map>
 
 #include "capi/core/choice.h"
+#include "client/past_committees.h"
 
 namespace driftway::capi {
 namespace {
@@ -15,7 +16,7 @@ struct NeedsFile {
 
 struct Past {
   NetworkId network;
-  std::map<Epoch, client::Checkpoint> committees;     // By the start of their terms.
+  client::PastCommittees committees{network};
   std::map<std::string, std::optional<Bytes>> files;  // For one epoch's check, which starts again as each arrives.
   std::string text;
   Bytes saved;
@@ -27,30 +28,9 @@ struct Past {
     return *found->second;
   }
 
-  void learn(client::Checkpoint committee) {
-    require(committee.network == network, "its genesis is another network's");
-    committee.mirrors.clear();
-    committees.try_emplace(committee.term_start, std::move(committee));
-  }
-
-  client::Checkpoint committee_of(Epoch epoch, const client::Source& source) {
-    if (committees.upper_bound(epoch) == committees.begin()) {
-      const client::Checkpoint first = client::Checkpoint::of(decode<Genesis>(source("/v1/genesis")));
-      first.check();
-      learn(first);
-    }
-    client::Checkpoint committee = std::prev(committees.upper_bound(epoch))->second;
-    client::follow_to(committee, epoch, [&](const std::string& path) {
-      learn(committee);  // So that the next start is from here.
-      return source(path);
-    });
-    learn(committee);
-    return committee;
-  }
-
   client::Snapshot table_of(Epoch epoch) {
     const client::Source source = [&](const std::string& path) { return file_at(path); };
-    const client::Checkpoint committee = committee_of(epoch, source);
+    const client::Checkpoint committee = committees.of(epoch, source);
     const auto seal = decode<Seal>(source(fmt::format("/v1/epochs/{}/seal", epoch.value)));
     require(seal.statement.epoch == epoch, "its seal is of another epoch");
     client::Snapshot snapshot{{.epoch = epoch, .closed_at = seal.statement.closed_at}, seal.statement};
@@ -106,15 +86,15 @@ const char* driftway_past_text() { return past.text.c_str(); }
 int driftway_past_open(const char* network, const std::uint8_t* saved, std::size_t size) {
   return guarded([&] {
     past.network = from_hex<NetworkId>(network);
-    if (size != 0) past.learn(client::Client::open({saved, size}).checkpoint());
+    past.committees = client::PastCommittees(
+        past.network, size == 0 ? std::nullopt : std::optional(client::Client::open({saved, size}).checkpoint()));
   });
 }
 
 // The latest committee that it has reached. There must be one.
 int driftway_past_save(driftway_bytes* saved) {
   return guarded([&] {
-    if (past.committees.empty()) throw Error("no epoch has been checked");
-    past.saved = client::Client(past.committees.rbegin()->second).saved();
+    past.saved = client::Client(past.committees.latest()).saved();
     *saved = {past.saved.data(), past.saved.size()};
   });
 }

@@ -101,6 +101,7 @@ Client Client::open(const ByteView file) {
     require(!checkpoint.serves(epoch + 1) || held->statement.next_committee == committee_hash(checkpoint.committee),
             "its committee is damaged");
   }
+  client.note_former_committee();
   return client;
 }
 
@@ -130,6 +131,13 @@ bool Client::descends_from(const Checkpoint& start) const {
 void Client::remember(const Past& more) {
   add_new(past_.mirrors, more.mirrors, checkpoint().mirrors);
   add_new(past_.committees, more.committees);
+  note_former_committee();
+}
+
+// A term's first verdict may be an orphan's. Whoever goes on from this checkpoint then needs the committee before.
+void Client::note_former_committee() {
+  const bool may_be_orphan = memory_.held && memory_.held->statement.epoch == checkpoint().term_start;
+  if (may_be_orphan && !past_.committees.empty()) memory_.checkpoint.trail.former = past_.committees.front();
 }
 
 bool Client::remember_mirrors(const std::vector<MirrorAddress>& mirrors) {

@@ -122,6 +122,7 @@ class Client {
   class Visit;
 
   void remember(const Past& more);
+  void note_former_committee();
 
   Additions additions_;
   Memory memory_;

@@ -14,11 +14,7 @@ Client::Visit::Visit(const Client& client, const Source& source, WallTime now, c
       source_(source),
       now_(now),
       grace_(client.grace_),
-      proven_(proven) {
-  const std::vector<Digest>& past = client.past_.committees;
-  if (held_ != nullptr && held_->epoch == checkpoint_.term_start && !past.empty())
-    checkpoint_.trail.former = past.front();
-}
+      proven_(proven) {}
 
 std::optional<Client::Held> Client::Visit::take_latest(Approach approach) {
   const auto if_served = [](auto download_file) -> std::optional<decltype(download_file())> {

@@ -184,6 +184,14 @@ TEST_F(ForgedRenewalTest, NorDoesOneThatMissedARestartFromTheEndOfATerm) {
   EXPECT_THAT(outcome(forgers), ::testing::StartsWith("from "));
 }
 
+TEST_F(ForgedRenewalTest, NorOneWhoseOrphanHasEndedATerm) {
+  for (int epoch = 0; epoch < 7; ++epoch) forged.close();
+  forged.restart();
+  for (int epoch = 0; epoch < 2; ++epoch) forged.close();
+  now += std::chrono::days{2};
+  EXPECT_THAT(outcome(forgers), ::testing::StartsWith("from "));
+}
+
 // A limit: the client then gets the very bytes that it would if that history were true.
 TEST_F(ForgedRenewalTest, PassesIfNoHonestPartyCanBeReached) {
   forge(8);

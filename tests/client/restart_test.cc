@@ -1,6 +1,7 @@
 // A client follows a restart with no new checkpoint, and only a true one.
 #include <gmock/gmock.h>
 
+#include "client/past_committees.h"
 #include "client/refresh.h"
 #include "client/renewal.h"
 #include "tests/client/mirror.h"
@@ -197,6 +198,27 @@ TEST(ClientRestart, ACheckpointThatIsMadeFromAnOrphanStillLeadsOn) {
   log.restart();
   client.value().refresh(log.mirror(), log.now());
   EXPECT_EQ(client->verdict(log.now()).epoch, log.last());
+}
+
+// As renewal by pins and `checkpoint` take it.
+TEST(ClientRestart, TheCheckpointOfAStateThatHoldsAnOrphanLeadsOn) {
+  Log log(6);
+  client::Checkpoint start = log.orphan().checkpoint();
+  const Epoch first = log.restart();
+  client::follow_to(start, log.last(), log.mirror());
+  EXPECT_EQ(start.term_start, first);
+}
+
+TEST(ClientRestart, LookingBackGoesOnFromASavedCommitteeThatWasPassedOver) {
+  Log log(6);
+  const Epoch first = log.restart();
+  const client::Source source = [&, mirror = log.mirror()](const std::string& path) {
+    return path == "/v1/genesis" ? encode(log.chain.network->genesis) : mirror(path);
+  };
+  client::PastCommittees earlier(log.chain.network->id);
+  earlier.of({6}, source);
+  client::PastCommittees resumed(log.chain.network->id, Client::open(Client(earlier.latest()).saved()).checkpoint());
+  EXPECT_EQ(resumed.of(log.last(), source).term_start, first);
 }
 
 }  // namespace

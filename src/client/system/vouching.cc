@@ -59,13 +59,13 @@ void check_may_vouch(std::span<const Url> nodes, const Egress& egress) {
       kLongestTrust.count(), kLeastVouchingHosts, named.hosts().size());
 }
 
-// A mirror that missed a restart stops at a committee that the line left out: the base's successor, or another
-// record's.
+// A mirror that missed a restart stops at a committee that the line left out: the successor of the base or of its
+// orphan, or another record's.
 bool was_passed_over(const Checkpoint& committee, const Trail& line) {
   const Epoch start = committee.term_start;
   const bool is_of_a_record = !committee.trail.restarts.empty() && committee.trail.restarts.back().first_epoch == start;
   return std::ranges::any_of(line.restarts, [&](const Skip& skip) {
-    return skip.base < start && start < skip.first_epoch && (is_of_a_record || start == skip.base + 1);
+    return skip.base < start && start < skip.first_epoch && (is_of_a_record || start <= skip.base + 2);
   });
 }
 
