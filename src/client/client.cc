@@ -109,9 +109,9 @@ Bytes Client::saved() const {
   Writer writer;
   if (additions_ != Additions()) writer.put(additions_);
   writer.put(memory_);
-  if (!memory_.held) return writer.take();
+  if (!memory_.held && !from_future_) return writer.take();
   writer.put(past_);
-  if (from_future_ && from_future_->epoch > memory_.held->statement.epoch) writer.put(*from_future_);
+  if (from_future_ && (!memory_.held || from_future_->epoch > memory_.held->statement.epoch)) writer.put(*from_future_);
   Bytes state = writer.take();
   std::ranges::copy(checksum(state).bytes, std::back_inserter(state));
   return state;

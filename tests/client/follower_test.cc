@@ -244,8 +244,25 @@ TEST_F(FollowerTest, DoesNotKeepAnOlderVerdictForWantOfTheDiagnosticsOfALaterOne
   lacks_diagnostics = true;
   set_time(7, 59min + 30s);
   follower.wait(seen, kForever);
-  EXPECT_THAT([&] { follower.snapshot(); },
+  EXPECT_EQ(follower.snapshot()->verdict.epoch, Epoch{7});
+  EXPECT_FALSE(follower.snapshot()->verdict.has_diagnostics);
+  EXPECT_THAT([&] { follower.check_last_refresh(); },
               ::testing::ThrowsMessage<client::Failure>(::testing::HasSubstr("diagnostics")));
+}
+
+TEST_F(FollowerTest, RemembersThatItsClockIsSlowThoughItNeverHeldAVerdict) {
+  set_time(1, 30s);
+  for (const int epoch : {7, 1}) {
+    served = epoch;
+    const Follower follower(options, clock);
+    follower.wait(0, kForever);
+    EXPECT_EQ(failure_of([&] { follower.snapshot(); }), Cause::kWrongClock) << epoch;
+  }
+  served = 7;
+  set_time(7, 30s);
+  const Follower follower(options, clock);
+  follower.wait(0, kForever);
+  EXPECT_EQ(follower.snapshot()->verdict.epoch, Epoch{7});
 }
 
 // Each file takes six minutes.

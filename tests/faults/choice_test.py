@@ -358,6 +358,7 @@ class ChoiceTest(MirrorsTest):
             for joined in ([], ["--consensus", self.consensus(lambda _: "Exit")]):
                 self.assertEqual(self.fetch("--format", kind, "--out", self.out, *self.hook, *joined).returncode, 0)
                 self.assertEqual(stated(self.out.read_text()), {expiry})
+                self.assertEqual(stated(self.fetch("--format", kind, *joined).stdout), {expiry})
         for options, status in ((["ids"], 1), (["torrc", *self.hook], 1), (["torrc"], 0)):
             done = self.fetch("--out", self.out, "--format", *options)
             self.assertEqual((done.returncode, "--follow" in done.stderr), (status, True))

@@ -116,9 +116,9 @@ class VerifierTest(unittest.TestCase):
         fetch = (BUILD / "driftway-audit", "fetch", "--no-state", "--checkpoint", self.checkpoint, "--from", self.url)
 
         def fetched(*options: str) -> list[dict[str, str]]:
-            """The verdict's own columns. The weight is of the choice."""
+            """The verdict's own columns. The weight and the expiry are of the list."""
             rows = list(csv.DictReader(run(*fetch, *options).splitlines()))
-            self.assertTrue(all(0 < float(row.pop("weight")) <= 1 for row in rows))
+            self.assertTrue(all(0 < float(row.pop("weight")) <= 1 and row.pop("valid_until") for row in rows))
             return rows
 
         self.assertEqual(len(ours), SHAPE.relays)

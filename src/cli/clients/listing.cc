@@ -70,9 +70,9 @@ struct Extras {
   WallTime valid_until;
   std::optional<Seconds> expired_for;  // If the user allows that.
 
-  Json of_list(bool states_expiry) const {
+  Json of_list() const {
     Json fields = Json::object();
-    if (states_expiry) fields["valid_until"] = utc_text(valid_until);
+    fields["valid_until"] = utc_text(valid_until);
     if (expired_for) fields["expired_for_s"] = expired_for->count();
     return fields;
   }
@@ -93,13 +93,17 @@ std::string cell_of(const Json& value) {
 }
 
 // An id has no line break, so each row is one line.
-std::string csv_with(std::string_view csv, const Extras& extras, const Json& of_list) {
+std::string csv_with(std::string_view csv, const Extras& extras, const Json& of_list, bool is_printed) {
   std::string joined;
   for (std::size_t line = 0; !csv.empty(); ++line) {
     const std::size_t row = std::max(line, 1UZ) - 1;
     Json fields = extras.of_router(row);
     fields.update(of_list);
     fields["weight"] = extras.weights[row];
+    if (is_printed) {  // It came there later, and a new column must be last.
+      fields.erase("valid_until");
+      fields["valid_until"] = of_list["valid_until"];
+    }
     std::vector<std::string> cells;
     for (const auto& field : fields.items()) cells.push_back(line == 0 ? field.key() : cell_of(field.value()));
     CsvWriter more;
@@ -116,7 +120,7 @@ std::string json_with(std::string_view text, const Extras& extras, const Json& o
     const std::string whole = json_text(object);
     return whole.substr(1, whole.size() - 2);
   };
-  std::string joined = of_list.empty() ? "{" : "{" + members(of_list) + ",";
+  std::string joined = "{" + members(of_list) + ",";
   std::size_t copied = 1;
   std::size_t line_end = text.find('\n');
   for (std::size_t row = 0; row < extras.weights.size(); ++row) {
@@ -139,8 +143,8 @@ std::string listed_as(const ListOptions& options, const Verdict& chosen, const E
     return fmt::format("{}{:#>{}}\n", ids, "valid_until=" + utc_text(extras.valid_until), kLongestId + 1);
   }
   const std::string text = verdict_as(options.format, chosen);
-  const Json of_list = extras.of_list(!options.out.empty());
-  if (options.format == "csv") return csv_with(text, extras, of_list);
+  const Json of_list = extras.of_list();
+  if (options.format == "csv") return csv_with(text, extras, of_list, options.out.empty());
   return json_with(text, extras, of_list, options.format == "json" ? "}" : "}}");
 }
 

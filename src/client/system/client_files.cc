@@ -203,7 +203,7 @@ void ClientFiles::save(Client& client, WallTime now, const std::stop_token& stop
     make_folder(fs::absolute(state_).parent_path());
     const UpdateLock lock(state_, stop);
     resume(client, now);
-    if (client.statement() == nullptr) return;
+    if (client.statement() == nullptr && (!client.has_slow_clock(now) || !doubt_.empty())) return;
     if (!doubt_.empty()) require_current(client, now, doubt_);
     write_file_atomically(state_, text_of(client.saved()));
     if (is_default_) remove_expired_states(state_);

@@ -138,6 +138,7 @@ void Follower::refresh(const std::stop_token& stop) {
   if (!stop.stop_requested()) refresh_at_ = session_.next_refresh(planned_at_.wall);
   const std::scoped_lock lock(mutex_);
   const bool is_outdated = snapshot_ && !stop.stop_requested() && session_.has_outdated(*snapshot_);
+  if (!fresh && (is_outdated || !snapshot_)) fresh = session_.take_plain_verdict();
   if (fresh || is_outdated) snapshot_.swap(fresh);  // The old one is freed after the lock.
   failure_.swap(failure);
   ++refreshes_;

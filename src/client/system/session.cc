@@ -31,6 +31,7 @@ std::shared_ptr<const Snapshot> Session::saved() {
 
 std::shared_ptr<const Snapshot> Session::refresh(const std::stop_token& stop) {
   has_shown_ = false;
+  plain_verdict_.reset();
   const auto transport = new_transport(stop);
   reopen_files();
   if (client_.checkpoint().is_too_old(now())) replace_expired_checkpoint(*transport);
@@ -60,8 +61,10 @@ Verdict Session::with_diagnostics(const std::stop_token& stop) {
       save(stop);  // Another run may have shown a later verdict meanwhile.
       if (client_.verdict(now()).epoch == verdict.epoch) return verdict;
     }
-  } catch (const Failure&) {
+  } catch (const Failure& failure) {
     needs_more_time_ = transport->now() >= transport->deadline();
+    if (failure.cause == Cause::kNoVerdict && client_.is_valid(now()))
+      plain_verdict_ = client_.snapshot_of(client_.table());
     throw;
   }
 }

@@ -34,6 +34,9 @@ class Session {
   // none, and Cancelled soon after `stop`.
   std::shared_ptr<const Snapshot> refresh(const std::stop_token& stop = {});
 
+  // If the last refresh failed only for want of diagnostics, its verdict without them. Otherwise null.
+  std::shared_ptr<const Snapshot> take_plain_verdict() { return std::exchange(plain_verdict_, nullptr); }
+
   // Whether the session has since checked a later verdict, or found the clock slow, even if that refresh then failed.
   bool has_outdated(const Snapshot& snapshot) const;
   // The same, after a look at what other runs have saved.
@@ -60,6 +63,7 @@ class Session {
   ClientFiles files_;
   Client client_;
   Random random_{system_entropy(), "client"};
+  std::shared_ptr<const Snapshot> plain_verdict_;
   bool has_shown_ = false;
   bool needs_more_time_ = false;  // The last refresh ran out of it, and had nothing to show.
 };
