@@ -9,6 +9,7 @@
 | When to refresh | `driftway_sleep_before_refresh` | `Follower` |
 | Where a network's state is | `driftway_state_suffix`, `driftway_is_foreign_state` | `ClientFiles` |
 | Whether a request may go directly | `driftway_check_direct` | `Egress`, and the static library's HTTP |
+| Whether to follow a redirect | `driftway_redirect` | None: the command sets libcurl to the same rule |
 | More time on a slow line | Within `driftway_step` | `Session` |
 
 `tests/packages/interfaces_test.py` runs one table of cases against the command, both C libraries, Python, Node and Rust. It does not yet have a browser, clocks that jump, restarts, or runs that share a state.

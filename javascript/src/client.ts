@@ -260,7 +260,11 @@ export class Client {
     return core.call((exports) => {
       this.#check(exports.driftway_progress(this.#handle, number, receivedBytes, BigInt(statedBytes)));
       if (!answer) return false;
-      const { status, retryAfter, body } = answer;
+      const { status, retryAfter, location, body } = answer;
+      if (location) {
+        this.#check(exports.driftway_redirect(this.#handle, number, status, core.lendText(location)));
+        return true;
+      }
       const pause = retryAfter === null ? 0 : core.lendText(retryAfter);
       this.#check(exports.driftway_deliver(this.#handle, number, status, pause, core.lendBytes(body), body.length));
       return true;

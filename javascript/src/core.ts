@@ -31,6 +31,7 @@ interface Exports {
     body: Pointer,
     size: number,
   ): number;
+  driftway_redirect(client: Pointer, download: number, status: number, location: Pointer): number;
   driftway_notices(client: Pointer): Pointer;
   driftway_plan_refresh(client: Pointer, entropy: Pointer, now: bigint, when: Pointer): number;
   driftway_sleep_before_refresh(

@@ -7,6 +7,8 @@ export interface Answer {
   /** 0 if there was no whole answer. The body is then the cause. */
   status: number;
   retryAfter: string | null;
+  /** Of a redirect. */
+  location?: string | null;
   body: Uint8Array;
 }
 
@@ -48,11 +50,12 @@ export class Download {
     const response = await fetch(url, {
       signal: this.control.signal,
       headers,
-      redirect: "error",
+      redirect: "manual",
       credentials: "omit",
       referrerPolicy: "no-referrer",
       cache: "no-store",
     });
+    if (response.type === "opaqueredirect") throw new Error("it redirects, and a browser does not say where to");
     if (!response.headers.has("Content-Encoding")) {
       this.statedBytes = Number(/^\d{1,15}$/.exec(response.headers.get("Content-Length") ?? "")?.[0] ?? -1);
     }
@@ -71,6 +74,7 @@ export class Download {
       this.receivedBytes = size;
     }
     const retryAfter = response.headers.get("Retry-After");
-    return { status: response.status, retryAfter, body: body.subarray(0, this.receivedBytes) };
+    const location = Math.floor(response.status / 100) === 3 ? response.headers.get("Location") : null;
+    return { status: response.status, retryAfter, location, body: body.subarray(0, this.receivedBytes) };
   }
 }

@@ -54,6 +54,15 @@ await test("an endless answer is broken off, and a redirect is not followed", as
   await assert.rejects((await client({ from: moved })).refresh(), { code: "NO_VERDICT", message: /redirect/ });
 });
 
+await test("a URL may redirect to https", async (context) => {
+  const moved = await mirror(context, (_, response) =>
+    response.writeHead(301, { Location: "https://new.invalid/" }).end(),
+  );
+  const own: typeof fetch = (url, init) =>
+    url === "https://new.invalid/" ? Promise.resolve(new Response(VERDICT)) : fetch(url, init);
+  await (await client({ from: moved, fetch: own })).refresh();
+});
+
 await test("a password is sent, and never shown", async (context) => {
   const url = await mirror(context, (request, response) =>
     request.headers.authorization === `Basic ${btoa("me:p@ss")}`

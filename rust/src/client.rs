@@ -4,7 +4,6 @@ use crate::core::Core;
 use crate::download::Downloads;
 use crate::ffi::{self, switch, unix_ms};
 use crate::{Choice, Code, Error, Filter, Http, state};
-use std::ffi::CString;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -126,15 +125,7 @@ impl Client {
                     drop(core);
                     let ended = downloads.wait(time);
                     core = self.core();
-                    if let Some((number, answer, body)) = ended {
-                        let pause = answer.retry_after.and_then(|text| CString::new(text).ok());
-                        let pause = pause.as_deref().map_or(ptr::null(), |text| text.as_ptr());
-                        let (handle, status) = (core.handle, answer.status.into());
-                        // SAFETY: the handle is locked, and the text and the body outlast the call.
-                        let code =
-                            unsafe { ffi::driftway_deliver(handle, number, status, pause, body.as_ptr(), body.len()) };
-                        core.check(code)?;
-                    }
+                    ended.map_or(Ok(()), |(number, answer, received)| core.deliver(number, answer, received))?;
                 }
                 over => break over.map(drop),
             }

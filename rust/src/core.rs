@@ -1,6 +1,7 @@
 //! One client of the C library.
 
-use crate::{Error, ffi};
+use crate::download::Received;
+use crate::{Answer, Error, ffi};
 use std::ffi::{CString, c_int};
 use std::os::unix::ffi::OsStrExt;
 use std::{env, io, ptr};
@@ -35,6 +36,24 @@ impl Core {
         let (url, array) = (CString::new(url)?, variables.iter().map(|each| each.as_ptr()).collect::<Vec<_>>());
         // SAFETY: the array comes with its own count, and all texts outlast the call.
         self.check_io(unsafe { ffi::driftway_check_direct(self.handle, url.as_ptr(), array.as_ptr(), array.len()) })
+    }
+
+    pub fn deliver(
+        &self,
+        number: u32,
+        answer: Answer,
+        Received { bytes, location, .. }: Received,
+    ) -> Result<(), Error> {
+        let [location, pause] =
+            [location, answer.retry_after].map(|text| text.and_then(|text| CString::new(text).ok()));
+        let (status, pause) = (c_int::from(answer.status), pause.as_deref().map_or(ptr::null(), |text| text.as_ptr()));
+        // SAFETY: the texts and the body outlast the call.
+        self.check(unsafe {
+            match location.filter(|_| status / 100 == 3) {
+                Some(location) => ffi::driftway_redirect(self.handle, number, status, location.as_ptr()),
+                None => ffi::driftway_deliver(self.handle, number, status, pause, bytes.as_ptr(), bytes.len()),
+            }
+        })
     }
 
     pub fn state_suffix(&self) -> io::Result<String> {

@@ -66,23 +66,24 @@ impl Read for Output<'_> {
 }
 
 /// Reads up to the body, or to the end if there was no answer, whose status is then 0.
-fn read_head(output: impl BufRead, stated: &dyn Fn(u64)) -> io::Result<Answer> {
+fn read_head(output: impl BufRead, header: &dyn Fn(&str, &str)) -> io::Result<Answer> {
     let mut answer = Answer::default();
     let mut head = output.take(LARGEST_HEADERS_BYTES);
     for line in head.by_ref().split(b'\n') {
-        let line = String::from_utf8_lossy(&line?).to_lowercase();
+        let line = String::from_utf8_lossy(&line?).into_owned();
         let (name, value) = line.split_once([':', ' ']).map_or((line.trim(), ""), |(name, value)| (name, value.trim()));
-        match name {
+        match &*name.to_lowercase() {
             "" if answer.status >= 200 => return Ok(answer),
             "" => answer = Answer::default(),
             _ if answer.status == 0 => answer.status = value.get(..3).and_then(|code| code.parse().ok()).unwrap_or(0),
             "retry-after" => answer.retry_after = Some(value.into()),
-            "content-length" => value.parse().map_or((), stated),
             // Some releases of curl undo these unasked, and check no timeout meanwhile.
-            "content-encoding" | "transfer-encoding" if !["", "identity", "chunked"].contains(&value) => {
+            "content-encoding" | "transfer-encoding"
+                if !["", "identity", "chunked"].contains(&&*value.to_lowercase()) =>
+            {
                 return Err(io::Error::other("it comes in a coding that was not asked for"));
             }
-            _ => {}
+            _ => header(name, value),
         }
     }
     if head.limit() == 0 { Err(io::Error::other("its headers are too long")) } else { Ok(Answer::default()) }
@@ -111,11 +112,11 @@ fn start(url: &str, proxy: &str) -> io::Result<Child> {
     Ok(curl)
 }
 
-fn run(url: &str, proxy: &str, body: &mut dyn Write, stated: &dyn Fn(u64)) -> io::Result<Answer> {
+fn run(url: &str, proxy: &str, body: &mut dyn Write, header: &dyn Fn(&str, &str)) -> io::Result<Answer> {
     let mut curl = start(url, proxy)?;
     let copied = Output::of(curl.stdout.take().unwrap(), body).and_then(|output| {
         let mut output = BufReader::new(output);
-        let answer = read_head(&mut output, stated)?;
+        let answer = read_head(&mut output, header)?;
         loop {
             let piece = output.fill_buf()?.to_vec();
             if piece.is_empty() {
@@ -139,26 +140,26 @@ fn run(url: &str, proxy: &str, body: &mut dyn Write, stated: &dyn Fn(u64)) -> io
 
 impl Http for Curl {
     fn get(&self, url: &str, body: &mut dyn Write) -> io::Result<Answer> {
-        self.get_stating_size(url, body, &|_| ())
+        self.get_with_headers(url, body, &|_, _| ())
     }
 
     fn may_get(&self, url: &str) -> io::Result<()> {
         if matches!(self, Self::Direct) { Core::new().check_direct(url) } else { Ok(()) }
     }
 
-    fn get_stating_size(&self, url: &str, body: &mut dyn Write, stated: &dyn Fn(u64)) -> io::Result<Answer> {
+    fn get_with_headers(&self, url: &str, body: &mut dyn Write, header: &dyn Fn(&str, &str)) -> io::Result<Answer> {
         let Self::Through(proxy) = self else {
-            return self.may_get(url).and_then(|()| run(url, "", body, stated));
+            return self.may_get(url).and_then(|()| run(url, "", body, header));
         };
         // With any other scheme, curl would ask the DNS itself. With an empty address, it would use no proxy.
         let Some((scheme @ ("socks5h" | "socks4a" | "http" | "https"), address)) = proxy.split_once("://") else {
             return Err(io::Error::other("the proxy must start with socks5h://, socks4a://, http:// or https://"));
         };
-        run(url, proxy, body, stated).or_else(|error| {
+        run(url, proxy, body, header).or_else(|error| {
             // Reply 2 is "not allowed". Tor's SafeSocks says that of an address, but takes it as a name by SOCKS4a.
             let words = error.to_string();
             let wants_name = scheme == "socks5h" && words.contains("SOCKS5") && words.ends_with("(2)");
-            if wants_name { run(url, &format!("socks4a://{address}"), body, stated).or(Err(error)) } else { Err(error) }
+            if wants_name { run(url, &format!("socks4a://{address}"), body, header).or(Err(error)) } else { Err(error) }
         })
     }
 }

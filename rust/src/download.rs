@@ -27,8 +27,9 @@ pub trait Http: Send + Sync + 'static {
     /// few stacked ones can take an hour.
     fn get(&self, url: &str, body: &mut dyn Write) -> io::Result<Answer>;
 
-    /// The same, and it gives `stated` the `Content-Length` once it knows that. On a slow line that saves downloads.
-    fn get_stating_size(&self, url: &str, body: &mut dyn Write, _stated: &dyn Fn(u64)) -> io::Result<Answer> {
+    /// The same, and it gives `header` each header's name and value as they come. By those the client spares a slow
+    /// line, and follows the redirects that are safe.
+    fn get_with_headers(&self, url: &str, body: &mut dyn Write, _header: &dyn Fn(&str, &str)) -> io::Result<Answer> {
         self.get(url, body)
     }
 
@@ -45,8 +46,9 @@ impl<Get: Fn(&str, &mut dyn Write) -> io::Result<Answer> + Send + Sync + 'static
 }
 
 #[derive(Default)]
-struct Received {
-    bytes: Vec<u8>,
+pub struct Received {
+    pub bytes: Vec<u8>,
+    pub location: Option<String>,
     stated_bytes: Option<i64>,
 }
 
@@ -94,12 +96,15 @@ impl Downloads {
         let body = Body { received: Arc::downgrade(self.bodies.entry(number).or_default()), most_bytes };
         let (http, ended) = (self.http.clone(), self.endings.0.clone());
         let run = move || {
-            let stated = |bytes: u64| {
-                if let Ok(received) = body.received() {
-                    received.lock().unwrap().stated_bytes = bytes.try_into().ok();
+            let header = |name: &str, value: &str| {
+                let Ok(received) = body.received() else { return };
+                match &*name.to_lowercase() {
+                    "content-length" => received.lock().unwrap().stated_bytes = value.parse().ok(),
+                    "location" => received.lock().unwrap().location = Some(value.into()),
+                    _ => {}
                 }
             };
-            let answer = catch_unwind(AssertUnwindSafe(|| http.get_stating_size(&url, &mut body.clone(), &stated)));
+            let answer = catch_unwind(AssertUnwindSafe(|| http.get_with_headers(&url, &mut body.clone(), &header)));
             ended.send((number, answer.unwrap_or_else(|_| Err(io::Error::other("the download panicked"))))).ok();
         };
         if let Err(error) = thread::Builder::new().spawn(run) {
@@ -120,12 +125,14 @@ impl Downloads {
     }
 
     /// The next to end within that time, with its body. If it had no whole answer, that has status 0 and the cause.
-    pub fn wait(&mut self, time: Duration) -> Option<(u32, Answer, Vec<u8>)> {
+    pub fn wait(&mut self, time: Duration) -> Option<(u32, Answer, Received)> {
         let (number, answer) = self.endings.1.recv_timeout(time).ok()?;
-        let body = std::mem::take(&mut self.bodies.remove(&number)?.lock().unwrap().bytes);
+        let body = std::mem::take(&mut *self.bodies.remove(&number)?.lock().unwrap());
         Some(match answer {
             Ok(answer) => (number, answer, body),
-            Err(error) => (number, Answer::default(), error.to_string().into_bytes()),
+            Err(error) => {
+                (number, Answer::default(), Received { bytes: error.to_string().into_bytes(), ..Received::default() })
+            }
         })
     }
 }

@@ -111,6 +111,7 @@ unsafe extern "C" {
         body: *const u8,
         size: usize,
     ) -> c_int;
+    pub fn driftway_redirect(client: *mut Client, download: u32, status: c_int, location: *const c_char) -> c_int;
     pub fn driftway_notices(client: *const Client) -> *const c_char;
     pub fn driftway_plan_refresh(client: *mut Client, entropy: &Entropy, now: i64, when: &mut i64) -> c_int;
     pub fn driftway_sleep_before_refresh(

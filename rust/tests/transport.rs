@@ -52,14 +52,15 @@ fn a_silent_mirror_is_passed() {
 }
 
 #[test]
-fn an_endless_answer_is_broken_off_and_a_redirect_is_not_followed() {
+fn an_endless_answer_is_broken_off_and_a_redirect_is_followed_only_to_https() {
     let endless = mirror(|_, stream| {
         stream.write_all(b"HTTP/1.0 200 OK\r\n\r\n")?;
         io::copy(&mut io::repeat(0), stream).map(drop)
     });
     let elsewhere = mirror(honestly);
     let moved = mirror(move |_, stream| write!(stream, "HTTP/1.0 302 Found\r\nLocation: {elsewhere}\r\n\r\n"));
-    for (url, cause) in [(endless, "longer than"), (moved, "302")] {
+    let secured = mirror(|_, stream| write!(stream, "HTTP/1.0 301 -\r\nLocation: https://127.0.0.1:1/A\r\n\r\n"));
+    for (url, cause) in [(endless, "longer than"), (moved, "302"), (secured, "cannot get https://127.0.0.1:1/A")] {
         let error = open(&[&url], None, Curl::Direct).unwrap().refresh().unwrap_err();
         assert!(error.code == Code::NoVerdict && error.to_string().contains(cause), "{error}");
     }
@@ -143,7 +144,8 @@ fn curl_states_the_size_and_ends_once_its_download_is_dropped() {
         io::copy(stream, &mut io::sink()).map(drop)
     });
     let size = Cell::new(0);
-    let error = Curl::Direct.get_stating_size(&stalls, &mut DroppedOnceStated(&size), &|bytes| size.set(bytes));
+    let error = Curl::Direct
+        .get_with_headers(&stalls, &mut DroppedOnceStated(&size), &|_, bytes| size.set(bytes.parse().unwrap()));
     assert_eq!((size.get(), error.unwrap_err().to_string()), (70, "dropped".into()));
 }
 

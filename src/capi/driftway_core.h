@@ -103,7 +103,7 @@ enum {
 typedef struct {
   uint32_t kind;
   uint32_t download;   /* Its number, which no other download of this client has. */
-  const char* url;     /* Follow no redirect, and send no cookie. */
+  const char* url;     /* Follow no redirect yourself, and send no cookie. */
   uint32_t most_bytes; /* Once the body is longer, break off and deliver status 0. */
   uint32_t wait_ms;
 } driftway_action;
@@ -168,6 +168,9 @@ int driftway_progress(driftway_client* client, uint32_t download, size_t receive
  * If there was no whole answer, `status` is 0 and `body` is the cause in words. */
 int driftway_deliver(driftway_client* client, uint32_t download, int status, const char* retry_after,
                      const uint8_t* body, size_t size);
+
+/* In place of that, for a status of 3xx with a Location header. If the client follows it, that is a new download. */
+int driftway_redirect(driftway_client* client, uint32_t download, int status, const char* location);
 
 /* What the user should know of the last refresh, a line each: sources that were passed over, a restart of the network,
  * a renewed checkpoint, an old or expired verdict. It lasts until the next refresh begins. */

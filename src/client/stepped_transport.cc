@@ -10,6 +10,7 @@ using Kind = SteppedTransport::Action::Kind;
 
 constexpr std::size_t kLongestErrorBodyBytes = 400;
 constexpr std::size_t kLongestFailureBytes = 200;
+constexpr std::size_t kLongestLocationBytes = 4096;
 
 // A node's error is {"error":{..."cause":"TEXT"...}}. Empty if the body is another's.
 std::string_view stated_cause(std::string_view body) {
@@ -49,9 +50,33 @@ void SteppedTransport::start(std::size_t id, const std::string& source, const st
   std::string_view root = source;
   if (root.ends_with('/') && path.starts_with('/')) root.remove_suffix(1);
   const std::string url = fmt::format("{}{}{}", root.contains("://") ? "" : "http://", root, path);
-  const Download& download =
+  Download& download =
       downloads_[id] = {++last_number_, url, largest_bytes_of(path), {now_, now_ + kLongestDownloadTime, patience_}};
+  // A mirror that the network names is only an address, and may not steer a client anywhere.
+  download.redirects_left = root.contains("://") ? kMostRedirects : 0;
   actions_.push_back({Kind::kGet, download.number, url, download.most_bytes});
+}
+
+// Only to https, whose certificate keeps a server from steering the caller to a private host.
+void SteppedTransport::redirect(std::uint32_t number, int status, std::string_view location) {
+  Download* const download = running(number);
+  if (download == nullptr) return;
+  constexpr std::string_view kHttps = "https://";
+  const std::string& present = download->url.with_secret();
+  const bool is_path = location.starts_with('/') && !location.starts_with("//");
+  const std::string url = (is_path ? present.substr(0, present.find('/', kHttps.size())) : "") + std::string(location);
+  const bool is_plain_text = std::ranges::all_of(url, [](char letter) { return letter > ' ' && letter <= '~'; });
+  if (download->redirects_left-- == 0 || !url.starts_with(kHttps) || !is_plain_text ||
+      url.size() > kLongestLocationBytes) {
+    download->reply = Reply::refusal(
+        0, status, fmt::format("{} answered {}, a redirect that is not followed", download->url, status), false, 0);
+    return;
+  }
+  download->number = ++last_number_;
+  download->url = url;
+  download->received_bytes = 0;
+  download->stated_bytes.reset();
+  actions_.push_back({Kind::kGet, download->number, url, download->most_bytes});
 }
 
 void SteppedTransport::cancel(std::size_t id) {

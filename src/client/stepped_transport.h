@@ -28,6 +28,7 @@ class SteppedTransport : public Transport {
   // As driftway_progress and driftway_deliver.
   void note_progress(std::uint32_t number, std::size_t received_bytes, std::optional<std::size_t> stated_bytes);
   void deliver(std::uint32_t number, int status, std::string_view retry_after, ByteView body);
+  void redirect(std::uint32_t number, int status, std::string_view location);  // As driftway_redirect.
 
   void start(std::size_t id, const std::string& source, const std::string& path) override;
   void cancel(std::size_t id) override;
@@ -50,6 +51,7 @@ class SteppedTransport : public Transport {
     std::size_t received_bytes = 0;
     std::optional<std::size_t> stated_bytes;
     std::optional<Reply> reply;
+    int redirects_left = 0;
   };
 
   Download* running(std::uint32_t number);

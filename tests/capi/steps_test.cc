@@ -40,8 +40,15 @@ class StepsTest : public ::testing::Test {
       driftway_deliver(client, download, status, retry_after, body.data(), body.size());
     };
     const std::string path = url.substr(url.find("/v1/"));
-    if (url.contains("honest") || (url.contains("busy") && passed >= 3s)) return deliver(200, Mirror(chain, {1})(path));
+    if ((url.contains("honest") && !url.contains("to=")) || (url.contains("busy") && passed >= 3s))
+      return deliver(200, Mirror(chain, {1})(path));
     if (url.contains("busy")) return deliver(503, bytes_of(R"({"error":{"field":"node","cause":"busy"}})"), "3");
+    if (const std::size_t to = url.find("to="); to != url.npos) {
+      open.erase(download);
+      const std::string target = url.substr(to + 3);
+      driftway_redirect(client, download, 301, (target.starts_with("self") ? "/to=" + target : target).c_str());
+      return;
+    }
     if (url.contains("dead")) return deliver(0, bytes_of("refused\x1b[0m"));
     if (url.contains("endless")) driftway_progress(client, download, passed.count() * 100'000, -1);
     if (url.contains("drips")) driftway_progress(client, download, passed.count() / 10, -1);
@@ -138,6 +145,15 @@ TEST_F(StepsTest, SaysWhatMayGoDirectly) {
     EXPECT_EQ(check(url, {"https_proxy=", "RSYNC_PROXY=x", "HTTP_PROXY=x", "REQUEST_METHOD=GET"}), DRIFTWAY_OK) << url;
   }
   EXPECT_EQ(check("http://a.ONION.:80/", {"no_proxy=*"}), DRIFTWAY_FAILED);
+}
+
+TEST_F(StepsTest, FollowsOnlyAUrlsRedirectAndOnlyToHttps) {
+  EXPECT_EQ(refresh({"http://a/to=http://honest"}), DRIFTWAY_NO_VERDICT);
+  EXPECT_EQ(refresh({"a/to=/honest"}), DRIFTWAY_NO_VERDICT);
+  EXPECT_EQ(events.size(), 4U);  // Each refresh tries two files.
+  EXPECT_EQ(refresh({"https://a/to=self"}), DRIFTWAY_NO_VERDICT);
+  EXPECT_EQ(events.size(), 4U + 2 * (1 + 3));
+  EXPECT_EQ(refresh({"http://a/to=https://honest"}), DRIFTWAY_OK);
 }
 
 TEST_F(StepsTest, WaitsForABusySource) {

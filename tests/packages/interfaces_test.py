@@ -100,6 +100,7 @@ class Interfaces(MirrorsTest):
             asked.reply(self.file(asked.path.replace("latest", str(self.last))))
 
         far, gone = self.serve(watched, BEYOND_LOOPBACK), "127.0.0.1:1"
+        moved = self.serve(lambda asked: asked.reply(b"", f"Location: {far}{asked.path}", status=302))
         own = self.folder / "own.state"
         self.audit("fetch", "--checkpoint", self.genesis, "--state", own, "--from", self.honest)
         return {
@@ -112,6 +113,7 @@ class Interfaces(MirrorsTest):
             "no_proxy": ([far], {"all_proxy": NO_SUCH_PROXY, "no_proxy": "*"}, None, True),
             "loopback beside a proxy": ([self.honest], {"all_proxy": NO_SUCH_PROXY}, None, True),
             "an onion with no proxy": (["http://mirror.onion", far], {}, None, False),
+            "a redirect to plain HTTP": ([moved], {}, None, False),
             "the command's state": ([gone], {}, own.read_bytes(), True),
             "a damaged state": ([far], {}, own.read_bytes()[:-1], False),
             "a new launch": ([self.honest], {}, OTHER_NETWORKS_STATE.read_bytes(), True),

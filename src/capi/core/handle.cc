@@ -200,6 +200,12 @@ int driftway_deliver(driftway_client* client, uint32_t download, int status, con
   });
 }
 
+int driftway_redirect(driftway_client* client, uint32_t download, int status, const char* location) {
+  return client->guarded([&] {
+    if (client->steps) client->steps->transport.redirect(download, status, location == nullptr ? "" : location);
+  });
+}
+
 int driftway_plan_refresh(driftway_client* client, const uint8_t* entropy, int64_t now, int64_t* when) {
   return client->guarded([&] {
     Random random = random_of(entropy, "client");

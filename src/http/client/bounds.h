@@ -10,6 +10,7 @@
 namespace driftway {
 
 inline constexpr std::chrono::minutes kLongestDownloadTime{15};
+inline constexpr int kMostRedirects = 3;
 inline constexpr Seconds kLongestSourcePatience{3600};  // That a user may ask for.
 inline constexpr Milliseconds kUsualDirectWait{800};    // Two round trips to another continent, and a turn at its line.
 inline constexpr Milliseconds kUsualProxyWait{2000};

@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::size_t kLargestHeadersBytes = 64 << 10;  // With trailers, and over all redirects.
 constexpr std::size_t kLongestCauseBytes = 200;
-constexpr long kMostRedirects = 3;
 
 std::optional<std::string_view> socks_reply(long error) {
   switch (error) {
@@ -53,7 +52,7 @@ HttpTransfer::HttpTransfer(Egress egress, Milliseconds patience) : egress_(std::
   CURL* curl = curl_.get();
   curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(curl, CURLOPT_REDIR_PROTOCOLS_STR, "https");
-  curl_easy_setopt(curl, CURLOPT_MAXREDIRS, kMostRedirects);
+  curl_easy_setopt(curl, CURLOPT_MAXREDIRS, long{kMostRedirects});
   curl_easy_setopt(curl, CURLOPT_ACCEPT_ENCODING, "gzip");  // Not libcurl's own list, which would tell builds apart.
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(curl, CURLOPT_QUICK_EXIT, 1L);  // Or cancelling would wait for a name lookup that hangs.
