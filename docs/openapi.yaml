@@ -687,6 +687,10 @@ components:
             additionalProperties: false
             properties:
               id: {type: string}
+              address: {type: string, description: "As the node was started with, like the claim in the next three."}
+              country: {type: string}
+              lat: {type: number}
+              lon: {type: number}
               settings: {type: string, description: A hash of the settings that the node was started with.}
               health: {enum: [pending, verified, not-verified, not-enrolled, leaving]}
               assessed: {type: boolean, description: The node has looked it up since it last caught up.}
@@ -700,7 +704,7 @@ components:
               margin: *maybeInteger
               withheld: {type: string, description: "The address, if any, that is not verified although the other is."}
               offered: &offered {type: [boolean, "null"], description: "Whether `fetch --country` lists it for the country that it claims. Null with no finding."}
-            minProperties: 14
+            minProperties: 18
     Epoch:
       type: object
       additionalProperties: false

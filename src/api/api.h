@@ -38,6 +38,8 @@ struct ApiSources {
   std::filesystem::path data_folder;
   std::size_t memory_bytes = SIZE_MAX;                             // That the node may use.
   std::function<std::optional<Admission>(RestartRecord)> endorse;  // As `submit`.
+  // What is wrong with its files, for the operator.
+  std::function<std::vector<std::string>()> faults = [] { return std::vector<std::string>(); };
   WorkRation::CpuTime cpu_time = thread_cpu_time;
   std::shared_ptr<Worker> worker = std::make_shared<Worker>();
   std::shared_ptr<Worker> waiting_room = std::make_shared<Worker>();  // For requests that wait for the node's judging.

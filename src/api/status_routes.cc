@@ -2,6 +2,7 @@
 #include "api/memory_limit.h"
 #include "api/metrics_text.h"
 #include "api/route.h"
+#include "api/verdict_text.h"
 #include "directory/directory_file.h"
 #include "explain/restart_words.h"
 #include "http/json.h"
@@ -98,6 +99,7 @@ std::vector<std::string> troubles(const Call& call) {
   if (view.disk_hangs_for) {  // The rest of the view may be as old.
     return {fmt::format("its disk hangs: a write has not ended in {} s", view.disk_hangs_for->count())};
   }
+  std::ranges::move(call.sources.faults(), std::back_inserter(found));
   if (!view.signed_elsewhere.empty()) found.push_back(keys_run_elsewhere(view));
   if (view.epoch == Epoch{0} && genesis.first_rules() < kOldestRules) {
     return {fmt::format("it has yet to find a peer that is past version {} of the rules, and {}",
@@ -201,12 +203,17 @@ HttpResponse relays(const Call& call) {
   Json list = Json::array();
   for (const RelayHealth& relay : call.sources.hosted()) {
     const std::optional<Finding>& finding = relay.finding;
+    const Claim& claim = relay.description.claim;
     const auto leaving = call.view.leaving.find(relay.key);
     const bool is_removable = leaving != call.view.leaving.end() && leaving->second.empty();
     const std::string summary = leaving == call.view.leaving.end() ? relay.summary()
                                 : is_removable                     ? "left, and safe to remove"
                                                                    : "leaving, but keep it running: " + leaving->second;
     list.push_back({{"id", relay.description.id},
+                    {"address", to_string(relay.description.addresses)},
+                    {"country", claim.country.text()},
+                    {"lat", degrees(claim.position.latitude_tenths)},
+                    {"lon", degrees(claim.position.longitude_tenths)},
                     {"settings", settings_hash(relay)},
                     {"health", to_string(relay.health)},
                     {"assessed", relay.is_assessed},

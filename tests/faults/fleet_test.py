@@ -185,6 +185,31 @@ class FleetTest(NetworkTest):
         need(lambda: set(self.fleet_status("state")) == {"ok"}, "every machine to be well")
         self.assertEqual(ever_lacked_standing(), {"newcomer"})
 
+    def test_a_machine_that_does_not_run_what_the_inventory_says_is_failing(self):
+        (machine,) = self.launch_fleet(1, 4, epoch_seconds=3)
+        as_run = self.inventory.read_text()
+        last_row = as_run.splitlines(keepends=True)[-1]
+
+        def problem(inventory):
+            self.inventory.write_text(inventory)
+            return self.fleet_status("problem")[0]
+
+        need(lambda: problem(as_run) == "", "a sound machine")
+        for old, new, words in [
+            ("n1r1,10.0.1.1,", "n1r1,10.0.1.9,", 'at another address than in the inventory: "n1r1"'),
+            ("n1r2,10.0.1.1,DE,50.1", "n1r2,10.0.1.1,DE,50.2", 'with another claim than in the inventory: "n1r2"'),
+            (last_row, "", 'not in the inventory for this machine, and not leaving: "n1r3"'),
+        ]:
+            self.assertIn(words, problem(as_run.replace(old, new)))
+        need(lambda: problem(as_run.replace("50.1", "50.12")) == "", "degrees to be rounded as `init` rounds them")
+
+        self.inventory.write_text(as_run.replace(last_row, ""))
+        run(PROGRAM, "init", "--fleet", self.inventory, "--dir", self.folder, "--force")
+        machine.stop()
+        machine.start()
+        need(lambda: problem(as_run.replace(last_row, "")) == "", "the machine to be well with a relay that leaves")
+        self.assertIn('leaving, though the inventory has it: "n1r3"', problem(as_run))
+
     def test_a_stall_is_told_and_so_is_its_end(self):
         machines = self.launch_fleet(4, 1, "--valid-epochs", 1000, epoch_seconds=4)
         watch = self.start_watch("n1r0")

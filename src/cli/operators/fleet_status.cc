@@ -4,9 +4,11 @@
 #include "cli/operators/commands.h"
 #include "config/fleet.h"
 #include "explain/relay_health.h"
+#include "files/claim_csv.h"
 #include "files/csv_writer.h"
 
 #include "base/parallel.h"
+#include "base/quoted_text.h"
 
 namespace driftway {
 namespace {
@@ -15,37 +17,81 @@ constexpr std::size_t kMostMachinesAskedAtOnce = 64;
 constexpr std::array kFleetColumns{"machine", "state",  "version",  "epoch",   "peers",
                                    "seats",   "relays", "verified", "offered", "problem"};
 
+struct InventoryRelay {  // With what the inventory has columns for.
+  std::optional<Addresses> addresses;
+  std::optional<Claim> claim;
+};
+using InventoryRelays = std::map<std::string, InventoryRelay>;
+
 struct FleetMachine {
   std::string name;
-  Url url;                       // Empty if the inventory has none.
-  std::vector<std::string> ids;  // That it should host.
+  Url url;                 // Empty if the inventory has none.
+  InventoryRelays relays;  // Empty if it has no ids.
   std::optional<NodeConfig> config;
 };
 
+InventoryRelay listed_in(CsvRow& row) {
+  InventoryRelay relay;
+  if (!row.optional_text("address").empty()) relay.addresses = parse_addresses(row.text("address"));
+  const auto has = [&](const char* column) { return !row.optional_text(column).empty(); };
+  if (has("country") && has("lat") && has("lon")) {
+    const double latitude = row.number("lat");
+    relay.claim = make_claim(row.text("country"), latitude, row.number("lon"));
+  }
+  return relay;
+}
+
 std::vector<FleetMachine> machines_in(const std::filesystem::path& inventory) {
   Machines monitors;
-  std::map<std::string, std::vector<std::string>> ids;
-  read_csv(inventory, {.required = {"machine", "monitor"}, .optional = {"id"}}, [&](const CsvRow& row) {
+  std::map<std::string, InventoryRelays> relays;
+  const CsvColumns columns{{"machine", "monitor"}, {"id", "address", "country", "lat", "lon"}, "claimed_"};
+  read_csv(inventory, columns, [&](CsvRow& row) {
     const std::string name = add_machine(monitors, row);
-    if (row.has_column("id")) ids[name].emplace_back(row.text("id"));
+    if (!row.has_column("id")) return;
+    const std::string_view id = row.text("id");
+    if (!relays[name].emplace(id, listed_in(row)).second) throw Invalid("id {} appears twice", quoted_text(id));
   });
   if (monitors.empty()) throw Error("{} lists no machine", inventory.string());
   std::vector<FleetMachine> machines;
   for (const auto& [name, monitor] : monitors) {
-    machines.push_back({name, monitor ? "http://" + to_string(*monitor) : "", std::move(ids[name])});
+    machines.push_back({name, monitor ? "http://" + to_string(*monitor) : "", std::move(relays[name])});
   }
   return machines;
 }
 
-// Relays that are in the same condition are named together.
-std::vector<std::string> relay_problems(const LocalNode& node, std::vector<std::string> expected) {
+// Of a relay that is not leaving. Empty if the node runs it as the inventory has it.
+std::string_view difference(const Json& relay, const InventoryRelays& inventory) {
+  const auto found = inventory.find(relay.at("id").get<std::string>());
+  if (found == inventory.end()) return "not in the inventory for this machine, and not leaving";
+  const auto& [addresses, claim] = found->second;
+  if (!relay.contains("address")) return "";  // A node of release 0.5.0 does not say.
+  if (addresses && *addresses != parse_addresses(relay.at("address").get<std::string>())) {
+    return "at another address than in the inventory";
+  }
+  const Claim running =
+      make_claim(relay.at("country").get<std::string>(), relay.at("lat").get<double>(), relay.at("lon").get<double>());
+  return claim && *claim != running ? "with another claim than in the inventory" : "";
+}
+
+// Relays that are in the same condition are named together. One that changes its key leaves with the old one.
+std::vector<std::string> relay_problems(const LocalNode& node, const InventoryRelays& inventory) {
   std::map<std::string, std::vector<std::string>> failing;
+  std::map<std::string, bool> stays;
   for (const Json& relay : node.relays) {
     const auto id = relay.at("id").get<std::string>();
-    std::erase(expected, id);
+    const bool is_staying = relay.at("health") != to_string(Health::kLeaving);
+    stays[id] |= is_staying;
     if (relay.at("failing") == true) failing[relay.at("summary").get<std::string>()].push_back(id);
+    if (!is_staying || inventory.empty()) continue;
+    if (const std::string words(difference(relay, inventory)); !words.empty()) failing[words].push_back(id);
   }
-  if (!expected.empty()) failing["not on this node"] = std::move(expected);
+  for (const auto& [id, listed] : inventory) {
+    if (!stays.contains(id)) {
+      failing["not on this node"].push_back(id);
+    } else if (!stays.at(id)) {
+      failing["leaving, though the inventory has it"].push_back(id);
+    }
+  }
   std::vector<std::string> problems;
   problems.reserve(failing.size());
   for (const auto& [summary, ids] : failing) problems.push_back(fmt::format("{}: {}", summary, short_list(ids)));
@@ -73,7 +119,7 @@ Json fleet_row(const Egress& egress, const FleetMachine& machine) {
       row["offered"] =
           std::ranges::count_if(node.relays, [](const Json& relay) { return relay.at("offered") == true; });
     }
-    problems = relay_problems(node, machine.ids);
+    problems = relay_problems(node, machine.relays);
     if (machine.config) node.require_relays_of(*machine.config);
     node.require_health(machine.config);
   } catch (const Json::exception&) {
