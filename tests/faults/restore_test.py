@@ -1,16 +1,20 @@
 """Machines are rebuilt from their keys, at the worst times, and the tools say when each is whole again."""
 
 import http.server
+import os
 import re
 import shutil
 import signal
 import socket
+import struct
 import threading
+import time
 import unittest
+from unittest import mock
 
 import tomllib
 from known_bugs import promise
-from network import PROGRAM, NetworkTest, attempt, need, run, until
+from network import PATIENCE_S, PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until, utc
 
 
 def mirror_of(answer):
@@ -54,6 +58,49 @@ class RestoreTest(NetworkTest):
         running, dead = self.stall("--valid-epochs", 2)
         need(lambda: running.status().get("verdict_expired"), "the verdict to expire")
         self.assertEqual([relay["id"] for relay in self.restore(dead)["relay"]], ["n3r0"])
+
+    def test_a_machine_is_rebuilt_in_a_stall_of_over_30_days(self):
+        running, dead = self.stall("--valid-epochs", 1000)
+        stalled_in = need(lambda: max(running.epoch(), 0), "an answer")
+        (self.folder / "clock").write_bytes(struct.pack("q", 31 * 86400 * 10**9))
+        shim = str(PROGRAMS / "libdriftway_clock_shift.so")
+        self.enterContext(mock.patch.dict(os.environ, LD_PRELOAD=shim, CLOCK_SHIFT_FILE=str(self.folder / "clock")))
+        dead.config.unlink()
+        restore = [PROGRAM, "init", "--restore", "--dir", dead.folder, "--checkpoint", self.genesis]
+        older = running.request(f"/v1/epochs/{stalled_in - 2}/seal")
+        other = mirror_of(lambda path: older if path == "/v1/epochs/held/seal" else (404, b""))
+        done = attempt(*restore, "--from", running.url, "--from", other)
+        promise(done.returncode == 1 and "same last seal" in done.stderr, "one source of two is believed")
+
+        with dead.inside():
+            done = attempt(*restore)
+        promise(done.returncode == 0, done.stderr)
+        settings = tomllib.loads(dead.config.read_text())
+        self.assertEqual([relay["id"] for relay in settings["relay"]], ["n3r0"])
+        promise("checkpoint" not in settings, "an old committee vouches for the node's checkpoint")
+        dead.start("--moved")
+        promise(dead.process.wait(PATIENCE_S) == 1 and "Set `checkpoint`" in dead.log.read_text(), "it needs no word")
+        committee = re.search(r"that hash is (\w{64})", done.stderr)[1]
+        self.assertIn(f'checkpoint = "0:{committee}"', running.log.read_text() + dead.log.read_text())
+        dead.set("checkpoint", f"0:{committee} {utc(31 * 86400)[:10]}")
+        dead.start()
+        promise(until(lambda: dead.status().get("peers")), "the node does not start on its operator's word")
+
+    def test_an_old_checkpoint_restores_nothing_while_the_log_goes_on(self):
+        shift = self.folder / "clock"
+        shift.write_bytes(struct.pack("q", 31 * 86400 * 10**9))
+        later = {"LD_PRELOAD": str(PROGRAMS / "libdriftway_clock_shift.so"), "CLOCK_SHIFT_FILE": str(shift)}
+        (node,) = self.launch(1, epoch_seconds=3)
+        line = re.search(r'checkpoint = "(\S+)"', node.log.read_text())[1]
+        node.stop()
+        sealed = int(time.time())
+        node.set("checkpoint", f"{line} {utc(31 * 86400)[:10]}")
+        node.start(**later)
+        need(lambda: node.get("/v1/epochs/latest").get("closed_at_ms", 0) > (sealed + 86400) * 1000, "a new verdict")
+        node.config.unlink()
+        restore = ["init", "--restore", "--dir", node.folder, "--checkpoint", self.genesis, "--from", node.url]
+        done = attempt(PROGRAM, *restore, env=os.environ | later)
+        promise(done.returncode != 0 and "Get a new one" in done.stderr, done.stderr)
 
     def test_a_replaced_key_that_has_a_seat_is_restored_whatever_a_stale_mirror_says(self):
         other, *_, node = self.launch(4, "--term-epochs", 1000, "--valid-epochs", 1000, epoch_seconds=3)

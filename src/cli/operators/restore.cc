@@ -37,10 +37,8 @@ KeyFiles key_files_in(const std::filesystem::path& folder) {
 }
 
 // The sources that have a seal, those with the newest first. No source's word that there is none later counts.
-std::vector<NewestSeal> seals_for(const InitOptions& options, WallTime now, Random& random) {
-  const client::Client start = client::read_client_file(options.checkpoint);
+std::vector<NewestSeal> seals_for(const InitOptions& options, const client::Client& start, Random& random) {
   const client::Checkpoint& trusted = start.checkpoint();
-  trusted.check_age(now);
   std::vector<NewestSeal> seals = newest_seals(
       options.egress(),
       options.sources.empty() ? client::draw_mirrors(trusted.mirrors, random, start.former_mirrors()) : options.sources,
@@ -54,6 +52,23 @@ std::vector<NewestSeal> seals_for(const InitOptions& options, WallTime now, Rand
   if (!has_any) throw Error("no source has shown a seal. Give a newer --checkpoint, or a running node as --from");
   std::ranges::stable_sort(seals, std::greater(), [](const NewestSeal& each) { return each.sealed->epoch; });
   return seals;
+}
+
+// An old committee's keys may have leaked, so its checkpoint proves nothing. But once the log has had no verdict for as
+// long, there is no younger one. Then the roster is taken on the word of most sources, as a client takes a checkpoint.
+void keep_what_most_show_of_a_stall(std::vector<NewestSeal>& seals, const client::Checkpoint& old, WallTime now) {
+  const auto is_young = [&](const NewestSeal& each) {
+    return each.sealed->complete && each.sealed->closed_at >= now - client::kLongestTrust;
+  };
+  if (std::ranges::any_of(seals, is_young)) old.check_age(now);
+  const std::size_t answers = seals.size();
+  const std::optional<Statement> middle = seals[answers / 2].sealed;
+  std::erase_if(seals, [&](const NewestSeal& each) { return each.sealed != middle; });
+  if (2 * seals.size() > answers) return;
+  throw Error(
+      "the checkpoint is over {} days old, and most sources do not show the same last seal. Give a node that you trust "
+      "as --from",
+      client::kLongestTrust.count());
 }
 
 struct SealedFiles {
@@ -128,7 +143,10 @@ Restored restored_from_keys(const InitOptions& options) {
   KeyFiles keys = key_files_in(options.folder);
   const WallTime now = SystemClock().now().wall;
   Random random(system_entropy(), "restore");
-  const std::vector<NewestSeal> seals = seals_for(options, now, random);
+  const client::Client start = client::read_client_file(options.checkpoint);
+  const bool is_too_old = start.checkpoint().is_too_old(now);
+  std::vector<NewestSeal> seals = seals_for(options, start, random);
+  if (is_too_old) keep_what_most_show_of_a_stall(seals, start.checkpoint(), now);
   const Statement& statement = *seals.front().sealed;
   if (now > statement.valid_until) {
     tell(
@@ -144,8 +162,16 @@ Restored restored_from_keys(const InitOptions& options) {
   const Directory directory = directory_at(options.folder, config.directories, statement.network);
   // A node does not vote until its checkpoint's epoch is sealed, and the open epoch may be waiting for its vote.
   Restored restored{.relays = relays_with(std::move(keys), files.state, directory, options),
-                    .genesis = std::string(text_of(files.genesis)),
-                    .checkpoint = {statement.epoch, seals.front().committee, std::min(statement.closed_at, now)}};
+                    .genesis = std::string(text_of(files.genesis))};
+  if (is_too_old) {
+    tell(
+        "the checkpoint is over {} days old, so node.toml gets none, and the node will not start without one. Check "
+        "the claims there. Then add the last `checkpoint` that a node you trust has logged, with a space and today's "
+        "date after its hash. By the sources, that hash is {}",
+        client::kLongestTrust.count(), to_hex(seals.front().committee));
+  } else {
+    restored.checkpoint = {statement.epoch, seals.front().committee, std::min(statement.closed_at, now)};
+  }
   restored.seeds = draw_seeds(restored.relays, files.state.roster, random);
   return restored;
 }

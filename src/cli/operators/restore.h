@@ -8,10 +8,10 @@
 namespace driftway {
 
 struct Restored {
-  std::vector<RelayConfig> relays;  // Each has its description, and its key file relative to the folder.
-  std::string genesis;              // The file's bytes.
-  TrustedCommittee checkpoint;
-  std::vector<Endpoint> seeds;  // A few other nodes, since the founders may all have moved.
+  std::vector<RelayConfig> relays;             // Each has its description, and its key file relative to the folder.
+  std::string genesis;                         // The file's bytes.
+  std::optional<TrustedCommittee> checkpoint;  // None if the one that was given is too old to vouch for another.
+  std::vector<Endpoint> seeds;                 // A few other nodes, since the founders may all have moved.
 };
 
 void set_directory(NodeConfig& config, const InitOptions& options);
