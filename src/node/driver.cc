@@ -53,11 +53,12 @@ NodeSettings settings_of(const NodeConfig& config) {
 
 Driver::Driver(const NodeConfig& config, Environment& environment)
     : environment_(environment),
+      store_(*environment.store),
       followed_directory_(directory_feeds(config, environment.network.get())),
       directory_{followed_directory_.latest().directory},
       restart_trigger_(environment.network, directory_feeds(config, environment.network.get())),
-      commits_(*environment.store),
-      committer_(*environment.store, [this](std::exception_ptr cause) {
+      commits_(store_),
+      committer_(store_, [this](std::exception_ptr cause) {
         inbox_.send([failure = std::move(cause)] {
           if (failure) std::rethrow_exception(failure);
         });
@@ -134,6 +135,7 @@ void Driver::run(const std::stop_token& stop) {
       check_directory();
       check_restart();
       check_former_port();
+      for (const Key& key : store_.take_rotten()) step(FoundRotten{key});
     }
     if (now >= view_due_at_) publish_view();
   }

@@ -16,6 +16,7 @@
 #include "node/node.h"
 #include "node/probe_service.h"
 #include "node/restart_trigger.h"
+#include "node/watched_store.h"
 #include "protocol/commit_queue.h"
 
 namespace driftway {
@@ -30,6 +31,7 @@ class Driver final : private LinkHandler {
   void run(const std::stop_token& stop);
 
   // These are for other threads.
+  const WatchedStore& store() const { return store_; }  // To be read instead of the environment's.
   std::shared_ptr<const NodeView> view() const;
   std::optional<Admission> submit(Bytes report);           // Empty if the node did not get to it in a few seconds.
   std::optional<Admission> endorse(RestartRecord record);  // Likewise. What it says is on the disk by then.
@@ -69,6 +71,7 @@ class Driver final : private LinkHandler {
   void publish_view();
 
   Environment& environment_;
+  WatchedStore store_;
   bool has_begun_ = false;
   FollowedDirectory followed_directory_;
   FollowedDirectory::Reading directory_;  // As the protocol and the log were last told.

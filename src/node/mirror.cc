@@ -17,20 +17,6 @@ constexpr std::uint64_t kBytesPerGigabyte = 1'000'000'000;
 
 Bytes cap_record(WallTime paid_at) { return encode(paid_at, hash_of("monthly cap", paid_at)); }
 
-WallTime saved_in(const std::filesystem::path& cap_file) {
-  if (std::error_code failure; !std::filesystem::exists(cap_file, failure) && !failure) return {};
-  try {
-    const std::string record = read_file(cap_file);
-    const auto paid_at = Reader(bytes_of(record)).get<WallTime>();
-    require(text_of(cap_record(paid_at)) == record, "it is damaged");
-    return paid_at;
-  } catch (const Error& cause) {
-    spdlog::warn("cannot read {}, so today's share of http_gb_a_month counts as used: {}", cap_file.string(),
-                 cause.what());
-    return WallTime::max();
-  }
-}
-
 }  // namespace
 
 std::shared_ptr<RefreshFiles> open_refresh_files(const NodeConfig& config) {
@@ -59,21 +45,47 @@ void keep_refresh_files(const std::stop_token& stop, const ApiSources& sources) 
   }
 }
 
-std::shared_ptr<MonthlyCap> open_monthly_cap(const NodeConfig& config, const Clock& clock) {
+WallTime CapRecord::saved() const {
+  if (std::error_code failure; !std::filesystem::exists(file_, failure) && !failure) return {};
+  try {
+    const std::string record = read_file(file_);
+    const auto paid_at = Reader(bytes_of(record)).get<WallTime>();
+    require(text_of(cap_record(paid_at)) == record, "it is damaged");
+    return paid_at;
+  } catch (const Error& cause) {
+    spdlog::warn("cannot read {}, so today's share of http_gb_a_month counts as used: {}", file_.string(),
+                 cause.what());
+    return WallTime::max();
+  }
+}
+
+void CapRecord::write() try {
+  write_file_atomically(file_, text_of(cap_record(paid_at_)));
+  problem_.clear();
+  has_failed_ = false;
+} catch (const Error& cause) {
+  problem_ = fmt::format("serving no client, since http_gb_a_month cannot be kept: {}", cause.what());
+  if (!has_failed_.exchange(true)) spdlog::error("{}", problem_);
+}
+
+bool CapRecord::save(WallTime paid_at) {
+  const std::scoped_lock lock(mutex_);
+  paid_at_ = paid_at;
+  write();
+  return !has_failed_;
+}
+
+std::string CapRecord::problem() {
+  if (!has_failed_) return {};  // Without the lock, since a save may hang with the disk.
+  const std::scoped_lock lock(mutex_);
+  write();
+  return problem_;
+}
+
+std::shared_ptr<MonthlyCap> open_monthly_cap(const NodeConfig& config, const Clock& clock, CapRecord& record) {
   if (config.http_gb_a_month == 0) return nullptr;
-  const std::filesystem::path file = config.data / "http-sent";
-  auto save = [file, has_failed = false](WallTime paid_at) mutable {
-    try {
-      write_file_atomically(file, text_of(cap_record(paid_at)));
-      has_failed = false;
-    } catch (const Error& cause) {
-      if (!std::exchange(has_failed, true))
-        spdlog::error("serving no client, since http_gb_a_month cannot be kept: {}", cause.what());
-    }
-    return !has_failed;
-  };
-  return std::make_shared<MonthlyCap>(config.http_gb_a_month * kBytesPerGigabyte, clock, saved_in(file),
-                                      std::move(save));
+  return std::make_shared<MonthlyCap>(config.http_gb_a_month * kBytesPerGigabyte, clock, record.saved(),
+                                      std::bind_front(&CapRecord::save, &record));
 }
 
 }  // namespace driftway

@@ -14,6 +14,7 @@
 #include "node/health_monitor.h"
 #include "node/historian.h"
 #include "node/mirror.h"
+#include "node/patrol.h"
 #include "node/signals.h"
 #include "node/sweeper.h"
 
@@ -75,12 +76,19 @@ Environment system_environment(const NodeConfig& config, std::optional<Origin> o
 
 void run_node(const NodeConfig& config, Environment environment, const std::stop_token& stop) {
   Driver driver(config, environment);
+  const WatchedStore& store = driver.store();
   require_memory_for(driver.view()->roster_size);
   const auto view = [&driver] { return driver.view(); };
-  const HealthMonitor monitor(config, environment.network->genesis, *environment.store, view);
-  const Historian historian(config.data, environment.network, *environment.store, view);
+  const HealthMonitor monitor(config, environment.network->genesis, store, view);
+  const Historian historian(config.data, environment.network, store, view);
+  CapRecord cap_record(config.data);
+  const auto faults = [&] {
+    std::vector<std::string> found{store.problem(), cap_record.problem()};
+    std::erase(found, "");
+    return found;
+  };
   const ApiSources sources{environment.network,
-                           *environment.store,
+                           store,
                            *environment.clock,
                            view,
                            [&driver](Bytes report) { return driver.submit(std::move(report)); },
@@ -91,10 +99,12 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            open_refresh_files(config),
                            config.data,
                            memory_limit_bytes(),
-                           [&driver](RestartRecord record) { return driver.endorse(std::move(record)); }};
+                           [&driver](RestartRecord record) { return driver.endorse(std::move(record)); },
+                           faults};
   const auto ledger_keeper =
       config.public_http.empty() ? std::jthread() : std::jthread(keep_refresh_files, std::cref(sources));
   driver.before_judging([shelf = sources.accounts] { shelf->make_room(0); });
+  const std::jthread patrol(patrol_handovers, std::cref(store), environment.network->genesis.term_epochs);
   const std::jthread sweeper(sweep_memory, std::cref(sources));
 
   HttpLimits limits{.bytes_per_second = config.http_mbit * kBytesPerMegabit};
@@ -107,7 +117,7 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
   std::list<HttpServer> servers;
   const auto serve = [&](const std::vector<Endpoint>& listen, Audience audience) {
     if (listen.empty()) return;
-    limits.cap = audience < Audience::kMonitor ? open_monthly_cap(config, *environment.clock) : nullptr;
+    limits.cap = audience < Audience::kMonitor ? open_monthly_cap(config, *environment.clock, cap_record) : nullptr;
     const HttpServer& server = servers.emplace_back(
         listen,
         [api = std::make_shared<Api>(sources, audience)](const HttpRequest& request) {

@@ -48,8 +48,11 @@ struct Submitted {  // By a client. The step's effects hold the answer.
 struct Endorse {
   RestartRecord record;
 };
+struct FoundRotten {  // Somebody could not read this value in the store, and a commit may replace it.
+  Key key;
+};
 using Event = std::variant<Tick, LinkOpened, DialFailed, LinkClosed, Received, Finished, ProbeResults, DirectoryChanged,
-                           Submitted, Endorse>;
+                           Submitted, Endorse, FoundRotten>;
 
 struct Send {
   LinkId link;

@@ -6,6 +6,7 @@
 #include "protocol/revival.h"
 #include "protocol/sync/catch_up.h"
 #include "protocol/sync/checkpoint.h"
+#include "protocol/sync/mending.h"
 #include "protocol/sync/sync_server.h"
 
 namespace driftway {
@@ -79,6 +80,7 @@ class Node final : public Protocol {
   void handle(const Received& received);
   void handle(const Submitted& submitted);
   void handle(const Endorse& asked) { outbox_.effects.admission = open_->endorse(asked.record); }
+  void handle(const FoundRotten& found) { mending_.on_rot(found.key); }
 
   void take_up_tickets();
   void start();
@@ -94,6 +96,7 @@ class Node final : public Protocol {
   SyncServer sync_server_;
   CatchUp catch_up_;
   TableFlood tables_;
+  Mending mending_{local_, outbox_, peers_};
   std::optional<OpenEpoch> open_;
   std::optional<SteadyTime> closed_at_;  // Of the open epoch, by this node.
   SteadyTime asked_at_;                  // When it last began to ask its neighbours what they hold.
@@ -118,6 +121,7 @@ void Node::handle(const Received& received) {
     tables_.on_message(link, message);
     catch_up_.on_message(link, message);
     retention_.on_message(link, message);
+    mending_.on_message(link, message);
   });
 }
 
@@ -238,6 +242,7 @@ void Node::repair() {
     retention_.forget_answers();
   }
   const bool has_time = is_stalled || (local_.caught_up_at && !closed_at_);
+  if (has_time) mending_.advance(retention_.keepers());
   if (has_time || (local_.caught_up_at && !catch_up_.knows_latest())) catch_up_.fill_in_old_epochs();
 }
 

@@ -64,8 +64,8 @@ Bytes checked_value(Connection& connection, const Key& key, ByteView stored, std
     }
     return unpack_difference(key, stored, value);
   } catch (const Invalid& cause) {
-    connection.damaged(
-        fmt::format("table {}, epoch {}: {}", static_cast<int>(key.table), key.epoch.value, cause.what()));
+    throw RottenValue("{}", connection.words_for_damage(fmt::format(
+                                "table {}, epoch {}: {}", static_cast<int>(key.table), key.epoch.value, cause.what())));
   }
 }
 

@@ -88,12 +88,14 @@ void Connection::rebuild_log_index() {
   ask(kAnyRead);
 }
 
-void Connection::damaged(std::string_view cause) const {
-  throw Damaged(
+std::string Connection::words_for_damage(std::string_view cause) const {
+  return fmt::format(
       "{} is damaged: {}. Start the node once with --recover, which keeps the store only if it is sound, and catches "
       "up",
       file_.string(), cause);
 }
+
+void Connection::damaged(std::string_view cause) const { throw Damaged("{}", words_for_damage(cause)); }
 
 void Connection::check(int result) const {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return;

@@ -21,6 +21,7 @@ class Connection {
   std::string ask(const char* query);                     // The first column of the first row.
   Bytes first_bytes(std::int64_t row, std::size_t most);  // Of an entry's value. A query would read all of it.
   void check(int result) const;
+  std::string words_for_damage(std::string_view cause) const;
   [[noreturn]] void damaged(std::string_view cause) const;
   sqlite3* handle() const { return handle_.get(); }
 

@@ -15,6 +15,12 @@ class Damaged : public Error {
   using Error::Error;
 };
 
+// Only the bytes of one value are wrong. The file's structure is sound, so a commit can replace it.
+class RottenValue : public Damaged {
+ public:
+  using Damaged::Damaged;
+};
+
 // The folder may be a copy or a restored backup. If so, its node may have voted since, here or elsewhere.
 class Copied : public Error {
  public:

@@ -1,5 +1,6 @@
 """`status`, `doctor` and the alerts fail when an operator must act, and name the cause."""
 
+import contextlib
 import http.server
 import json
 import re
@@ -10,6 +11,7 @@ import socket
 import subprocess
 import threading
 import unittest
+import urllib.request
 
 from known_bugs import promise
 from network import PATIENCE_S, PEER_PORT, PROGRAM, NetworkTest, attempt, need, run, until
@@ -170,6 +172,49 @@ class HealthTest(NetworkTest):
         run("mount", "--bind", "-o", "ro", node.data, node.data)
         self.addCleanup(run, "umount", node.data)
         promise(fails_with(node, "doctor", "cannot write"), "doctor is content")
+
+    def test_a_node_that_cannot_keep_its_monthly_cap(self):
+        def is_served():
+            with contextlib.suppress(OSError), urllib.request.urlopen(node.url + "/v1/genesis", timeout=10):
+                return True
+            return False
+
+        (node,) = self.launch(1, epoch_seconds=3)
+        need(lambda: node.tool("status").returncode == 0, "a sound node")
+        record = node.data / "http-sent"
+        record.unlink(missing_ok=True)
+        (record / "in-the-way").mkdir(parents=True)
+        need(lambda: not is_served(), "a client to be turned away")
+        for command in "status", "doctor":
+            promise(fails_with(node, command, "serving no client"), f"{command} is content")
+        promise(gauge(node, "troubles") > 0, "no alert fires")
+        shutil.rmtree(record)
+        promise(not fails_with(node, "status", "serving no client"), "the repair does not show")
+        promise(is_served(), "clients are still turned away")
+
+    def test_files_that_go_while_doctor_looks_at_the_folder(self):
+        (node,) = self.launch(1)
+        node.stop()
+        gone = node.data / "timings"
+        gone.write_text("short-lived")
+        for calls in "access,faccessat,faccessat2", "%stat,%fstat,statx":
+            vanishing = ["strace", "-f", "-o", "/dev/null", "-P", gone, "-e", f"inject={calls}:error=ENOENT"]
+            with node.inside():
+                done = attempt(*vanishing, PROGRAM, "doctor", "--config", node.config)
+            self.assertRegex(done.stdout, r"(?m)^(ok|warn) +store")
+
+    def test_a_leaving_relay_at_an_address_that_the_machine_has_given_up(self):
+        node = self.machine(2, ["10.0.{k}.1", "10.0.{k}.2"])
+        self.make_genesis()
+        shutil.copy(self.genesis, node.folder)
+        node.config.write_text(re.sub(r"(?m)^probe_listen.*\n", "", node.config.read_text()))  # There is no NAT.
+        with node.inside():
+            run("ip", "address", "delete", "10.0.1.2/16", "dev", "eth0")
+        self.assertRegex(node.tool("doctor").stdout, r"(?m)^FAIL .*does not have the address 10.0.1.2")
+        head, _, tail = node.config.read_text().rpartition("leaving = false")
+        node.config.write_text(head + "leaving = true" + tail)
+        done = node.tool("doctor")
+        promise(done.returncode == 0, done.stdout)
 
     def test_readiness_is_not_announced_without_the_peer_port(self):
         node = self.machine()

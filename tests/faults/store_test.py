@@ -1,3 +1,4 @@
+import re
 import shutil
 import signal
 import struct
@@ -7,7 +8,40 @@ from known_bugs import promise
 from network import PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until
 
 
+def flip_a_bit_in(node, part):
+    """Of a stopped node's store. A second copy, if any, is on a free page."""
+    with (node.data / "log.sqlite").open("r+b") as store:
+        places = [found.start() for found in re.finditer(re.escape(part), store.read())]
+        assert places, "the store has no such bytes"
+        for place in places:
+            store.seek(place)
+            store.write(bytes([part[0] ^ 1]))
+
+
 class StoreTest(NetworkTest):
+    def test_a_rotten_handover_is_a_trouble_until_a_peer_has_mended_it(self):
+        node, *others = self.launch(4, "--term-epochs", 2, epoch_seconds=3)
+        need(lambda: node.latest() >= 4, "an old term")
+        status, seal = node.request("/v1/epochs/1/seal")
+        self.assertEqual(status, 200)
+        node.stop()
+        flip_a_bit_in(node, seal[-40:-8])
+        node.move_to_side(1)
+        node.start()
+        promise(
+            until(lambda: "is damaged" in str(node.status().get("troubles")), 30), "it waits for a client to meet it"
+        )
+        self.assertEqual(node.request("/v1/handovers?from=0")[0], 500)
+        done = node.tool("status")
+        promise(done.returncode == 1 and "is damaged" in done.stderr and "--recover" in done.stderr, done.stderr)
+
+        node.move_to_side(0)
+        promise(until(lambda: node.tool("status").returncode == 0), "the trouble stays")
+        fetch = attempt(PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", node.url)
+        promise(fetch.returncode == 0, fetch.stderr)
+        self.assertEqual(node.request("/v1/epochs/1/statement"), others[0].request("/v1/epochs/1/statement"))
+        self.assertRegex(node.tool("doctor").stdout, r"(?m)^(ok|warn) +store")
+
     def test_damage_in_the_write_ahead_log_stops_the_node_and_a_crash_does_not(self):
         nodes = [self.machine() for _ in range(4)]
         self.make_genesis(first_close_in=10)

@@ -36,7 +36,7 @@ struct Doubt : Error {
 };
 
 void require_writable(const std::filesystem::path& path) {
-  if (access(path.c_str(), W_OK) == 0) return;
+  if (access(path.c_str(), W_OK) == 0 || errno == ENOENT) return;  // A running node has short-lived files.
   throw Error("this user cannot write {}: {}. Run `doctor` as the node's user, who must own the folder and its files",
               path.string(), std::generic_category().message(errno));
 }
@@ -132,16 +132,16 @@ class Doctor {
   std::string store() {
     if (!store_exists(config_.data)) throw Doubt("there is none yet: start the node once with --new or --recover");
     require_writable(config_.data);
+    std::uintmax_t size = 0;
     for (const auto& file : std::filesystem::directory_iterator(config_.data)) {
-      if (file.is_regular_file() || file.path().filename() == "stamp") require_writable(file);
+      std::error_code is_no_file;
+      const std::uintmax_t bytes = file.file_size(is_no_file);
+      if (!is_no_file) size += bytes;
+      if (!is_no_file || file.path().filename() == "stamp") require_writable(file);
     }
     const std::unique_ptr<Archive> archive = open_archive(config_.data);
     check_network_of(*archive, config_.data, *network_);
     refuse_retired_folder(config_.data, *network_);
-    std::uintmax_t size = 0;
-    for (const auto& file : std::filesystem::directory_iterator(config_.data)) {
-      size += file.is_regular_file() ? file.file_size() : 0;
-    }
     if (size > kSlowStoreBytes) tell("reading all {} MB of the store", size / 1'000'000);
     check_store(config_.data);
     const Epoch epoch = archive->load<Head>(Table::kHead)->epoch;

@@ -78,6 +78,8 @@ class RelayChecks {
   Result binding(const RelayConfig& relay) const {
     const std::optional<std::string> problem = binding_problem(facts_.config, relay);
     if (!problem) return result(Mark::kOk, "it listens where others send");
+    // It can leave over the node's other links, and the machine may have given its address up.
+    if (relay.leaving) return result(Mark::kWarn, "it is leaving, and can do without its address. But {}", *problem);
     // The machine's firewall may redirect the packets.
     const Json* hosted = as_running(relay);
     if (hosted != nullptr && hosted->at("health") == to_string(Health::kVerified)) {

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <set>
 
+#include "cli/operators/bindings.h"
 #include "net/acceptor.h"
 
 namespace driftway {
@@ -108,8 +109,12 @@ void require_free_ports(const NodeConfig& config) {
   }
   require_free("TCP", tcp, {}, failure_to_bind_tcp);
   std::set<Endpoint> udp;  // Relays may share a socket.
+  const bool has_one_that_stays = !std::ranges::all_of(config.relays, &RelayConfig::leaving);
   for (const RelayConfig& relay : config.relays) {
-    std::ranges::copy(config.probe_sockets(relay), std::inserter(udp, udp.end()));
+    for (const Endpoint& socket : config.probe_sockets(relay)) {
+      // The node starts without an address that the machine has given up, as long as it has another.
+      if (!relay.leaving || !has_one_that_stays || is_own_address(socket.ip)) udp.insert(socket);
+    }
   }
   std::vector<Endpoint> bound;
   add_bound_udp(bound, AF_INET);
