@@ -149,6 +149,15 @@ TEST_F(MonthlyCapTest, NeitherOneAddressNorOneProviderKeepsAClientFromThePeak) {
   }
 }
 
+TEST_F(MonthlyCapTest, RestartsLetNoHeavySourceUseUpTheClientsHalf) {
+  for (int start = 0; start < 30; ++start, time += 1s, restart()) {
+    while (ask(address(10U << 24), 5'000)) continue;
+    ASSERT_TRUE(ask(newcomer(), 10'000)) << start;
+  }
+  time += 1h;
+  EXPECT_TRUE(ask(newcomer(), 1'000'000));
+}
+
 TEST_F(MonthlyCapTest, SmallAnswersKeepOutNoFirstDownload) {
   take_all();
   time += 3min;

@@ -18,7 +18,8 @@ constexpr std::size_t kPacketHeaderBytes = 90;            // Ethernet, IPv6 and 
 constexpr std::size_t kPacketPayloadBytes = 1400;
 constexpr std::size_t kBarePacketsAConnection = 3;
 constexpr std::chrono::hours kDebtKeptForLargeAnswers{1};
-constexpr std::size_t kMostOfALightSource = 4 << 20;  // More than a client's first download.
+constexpr std::size_t kMostOfALightSource = 4 << 20;           // More than a client's first download.
+constexpr std::size_t kMostOfALightSourceAtAStart = 64 << 10;  // More than a refresh after a day.
 
 std::size_t with_headers(std::size_t bytes) { return bytes + (bytes / kPacketPayloadBytes + 1) * kPacketHeaderBytes; }
 
@@ -31,6 +32,7 @@ MonthlyCap::MonthlyCap(std::uint64_t bytes_a_month, const Clock& clock, WallTime
       read_at_(clock.now()),
       started_at_(read_at_.steady),
       debt_(std::clamp(saved, read_at_.wall, read_at_.wall + kMostDebt) - read_at_.wall),
+      unspent_at_start_(std::max<Duration>(kMostDebt / 2 - debt_, {})),
       saved_(saved == WallTime::max() ? WallTime{} : saved),
       use_(bytes_a_month / Seconds(kLongestMonth).count()),
       providers_use_(use_) {}
@@ -38,7 +40,7 @@ MonthlyCap::MonthlyCap(std::uint64_t bytes_a_month, const Clock& clock, WallTime
 // The first test leaves out the answer's size, or a stream of small answers would keep out every first download.
 bool MonthlyCap::admits(const IpAddress& source, std::size_t bytes) {
   const Duration owed = debt();
-  const Duration most = most_debt_for(source, bytes) - kDebtKeptFree;
+  const Duration most = most_debt_for(source, with_headers(bytes)) - kDebtKeptFree;
   return owed <= most - kDebtKeptForLargeAnswers && owed + cost_of(with_headers(bytes)) <= most;
 }
 
@@ -64,10 +66,16 @@ void MonthlyCap::count_connection(const IpAddress& source) {
   if (after <= most_debt_for(source, 0)) charge(source, kBytes);
 }
 
+// No address goes to the disk, so after a start any source may be a heavy one. It passes for light only with about as
+// much as heavy ones have had room for in this run, and so gains next to nothing by a restart.
 MonthlyCap::Duration MonthlyCap::most_debt_for(const IpAddress& source, std::size_t more_bytes) const {
   const RecentUse::Instant now{read_at_.steady.time_since_epoch()};
   const std::size_t had = std::max(use_.bytes_of(now, source), providers_use_.bytes_of(now, provider_of(source)));
-  return had + more_bytes <= kMostOfALightSource ? kMostDebt : kMostDebt / 2;
+  const std::size_t wanted = had + more_bytes;
+  const bool is_light = wanted <= kMostOfALightSourceAtAStart ||
+                        (wanted <= kMostOfALightSource && cost_of(wanted - kMostOfALightSourceAtAStart) <=
+                                                              unspent_at_start_ + (read_at_.steady - started_at_));
+  return is_light ? kMostDebt : kMostDebt / 2;
 }
 
 void MonthlyCap::charge(const IpAddress& source, std::size_t bytes) {

@@ -42,9 +42,10 @@ class MonthlyCap {
   Save save_;
   Now read_at_;
   SteadyTime started_at_;
-  Duration charged_{};  // Since then.
-  Duration debt_;       // As of `read_at_`.
-  WallTime saved_;      // It never goes back, so a slow clock cannot write off a debt.
+  Duration charged_{};         // Since then.
+  Duration debt_;              // As of `read_at_`.
+  Duration unspent_at_start_;  // Of the heavy sources' half.
+  WallTime saved_;             // It never goes back, so a slow clock cannot write off a debt.
   RecentUse use_;
   RecentUse providers_use_;  // Divided by the addresses that a provider counts as.
 };
