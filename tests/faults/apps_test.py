@@ -177,6 +177,8 @@ class AppsTest(MirrorsTest):
         for name, epoch in (("b", None), ("a", self.last)):
             self.assertIn(keys[name], self.audit(*make, self.folder / name).stderr)
             self.assertEqual(self.shown("--from", self.honest, checkpoint=old), epoch)
+        blocked = ["--renew-from", "http://vendor.example/x", "--renew-key", keys["a"], "--mirror", "https://m.example"]
+        self.assertIn("for browsers", self.audit(*make[:-1], *blocked).stderr)
         self.assertIn("only serves to renew", self.audit("fetch", "--checkpoint", signed).stderr)
 
 

@@ -31,6 +31,14 @@ void check_hosts_differ(const client::Pins& pins) {
   }
 }
 
+// A pin is first used after 30 days, so no trial before shipping would show that a browser blocks it.
+void check_browsers_can_renew(const client::Pins& pins) {
+  const auto is_blocked = [](const std::string& url) { return scheme_of(url) != "https" && !names_loopback(url); };
+  if (pins.mirrors.empty() || pins.renew_from.empty() || !std::ranges::all_of(pins.renew_from, is_blocked)) return;
+  throw Error("--mirror is for browsers, which cannot get {} from a page at https. Give --renew-from an https URL too",
+              pins.renew_from.front());
+}
+
 void run_checkpoint(const CheckpointOptions& options) {
   options.pins.check();
   check_hosts_differ(options.pins);
@@ -39,13 +47,14 @@ void run_checkpoint(const CheckpointOptions& options) {
     throw Error("--out would replace the key");
   }
   const client::Client earlier = client::read_client_file(options.genesis);
+  const client::Pins& pins = options.pins == client::Pins() ? earlier.pins() : options.pins;
+  if (!key) check_browsers_can_renew(pins);
   client::Checkpoint start = earlier.checkpoint();
   start.mirrors = earlier.known_mirrors();
   const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());
   const Egress egress(options.http, options.nodes);
   const auto transport = make_http_transport(egress, Seconds{options.http.timeout_s});
   const auto [fresh, vouchers] = client::renewed(start, options.nodes, *transport, egress, now);
-  const client::Pins& pins = options.pins == client::Pins() ? earlier.pins() : options.pins;
   write_file_atomically(options.out, text_of(key ? encode(client::SignedCheckpoint::of(fresh, *key))
                                                  : client::Client(fresh, pins).saved()));
   if (key) tell("it renews the checkpoints that were made with --renew-key {}", to_hex(key->public_key()));
