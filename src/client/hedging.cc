@@ -50,9 +50,9 @@ class Errands::Hedging {
 
   std::optional<SteadyTime> next() {
     if (is_done_ || has_given_up_ || (queue_.empty() && attempts_.empty()) || is_out_of_time()) return std::nullopt;
-    until_ = std::min(deadline_, !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
-                                 : may_thin_last() ? std::min(hedge_at_, give_up_at())
-                                                   : give_up_at());
+    until_ = std::min(deadline(), !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
+                                  : may_thin_last() ? std::min(hedge_at_, give_up_at())
+                                                    : give_up_at());
     return until_;  // Also when that time has passed, since an answer may have come while this machine was busy.
   }
 
@@ -90,7 +90,8 @@ class Errands::Hedging {
 
   const std::string& name_of(std::size_t source) const { return sources_[source % sources_.size()]; }
   bool is_held(std::size_t source) const { return source >= sources_.size(); }
-  bool is_out_of_time() const { return !is_done_ && transport_.now() >= deadline_; }
+  SteadyTime deadline() const { return deadline_ == SteadyTime::max() ? deadline_ : deadline_ + errand_.earned(); }
+  bool is_out_of_time() const { return !is_done_ && transport_.now() >= deadline(); }
 
   void leave_the_rest() {
     for (const auto& [source, attempt] : attempts_) {

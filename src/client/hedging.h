@@ -28,6 +28,7 @@ struct Errand {
   bool expects_stall = false;  // That second turn then comes at once.
   Seconds retries_for{30};     // After the start, a source that was busy or cut short.
   SteadyTime deadline = SteadyTime::max();
+  std::function<Milliseconds()> earned = [] { return Milliseconds{}; };  // Beyond that, by its progress so far.
   // Whether there is now an outcome to fall back on, so that the last slow sources are not worth a long wait.
   std::function<bool()> has_fallback = [] { return false; };
   // Whether to leave the other sources alone, when so many have said that they are busy.

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
+
 namespace driftway::client {
 namespace {
 
@@ -9,14 +11,41 @@ constexpr std::chrono::days kMostBackdating{1};  // It comes off the time for wh
 constexpr Seconds kLongestBusy{60};
 constexpr int kWaitsForCheckpoint = 4;
 
+Milliseconds turn_of(const Transport& transport) { return kStallsARefresh * transport.patience(); }
+
+// The time that one node has. To cut an honest one short would silence it, so each has a whole refresh's. That is
+// enough for one large file on a slow line. It earns as much again by its bundle and by each page of checked handovers.
+class Turn {
+ public:
+  Turn(const Transport& transport, Need need)
+      : need_(need),
+        length_(turn_of(transport)),
+        deadline_(need == Need::kThisNode ? SteadyTime::max() : transport.now() + length_) {}
+
+  Need need() const { return need_; }
+  SteadyTime deadline() const { return deadline_; }
+  Milliseconds earned() const {
+    return std::min(length_ * handovers_ / std::int64_t{kHandoversAPage},
+                    length_ * kMostStallsGivenBack / kStallsARefresh);
+  }
+  void earn(std::size_t handovers) { handovers_ += static_cast<std::int64_t>(handovers); }
+
+ private:
+  Need need_;
+  Milliseconds length_;
+  SteadyTime deadline_;
+  std::int64_t handovers_ = 0;
+};
+
 // It goes on from where it had got to, so that no handover is checked again after each download.
-void follow_source(Shown& shown, const Source& source, WallTime now) {
+void follow_source(Shown& shown, const Source& source, WallTime now, Turn& turn) {
   Checkpoint& checkpoint = shown.current;
   const auto bundle = bundle_at(source, "/v1/epochs/latest/bundle");
   const Statement& latest = bundle.seal.statement;
   require(latest.network == checkpoint.network, "it is of another network");
   follow_to(checkpoint, latest.epoch, source, [&](const Checkpoint& left, const Statement& last) {
-    shown.succession.push_back(left.committee_id());
+    shown.succession.push_back({left.committee_id(), last.closed_at});
+    turn.earn(last.epoch + 1 == left.term_start + left.term_epochs ? 1 : kHandoversAPage);  // Or a restart's proof.
     // The latest may turn out to be an orphan, whose restart only the committee before can prove.
     const bool is_needed = (is_valid(last, now) && last.closed_at >= now - kMostBackdating) ||
                            (last.epoch + 1 == latest.epoch && last.closed_at >= now - kLongestTrust / 2);
@@ -27,13 +56,14 @@ void follow_source(Shown& shown, const Source& source, WallTime now) {
   check_clock(latest, now);
   require(!checkpoint.is_too_old(now), "its latest verdict is too old to trust");
   checkpoint.learn_mirrors(decode<Verdict>(bundle.unpack({})));
-  shown.succession.push_back(checkpoint.committee_id());
+  shown.latest = latest.epoch;
+  shown.succession.push_back({checkpoint.committee_id(), checkpoint.in_office_at});
 }
 
 struct Inquiry {
   Shown shown;
   WallTime now;
-  SteadyTime deadline;
+  std::shared_ptr<Turn> turn;
   std::function<void(Shown)> then;
   bool takes_held = false;
   bool may_be_behind = false;  // By its last reply, as is the next.
@@ -46,10 +76,11 @@ struct Inquiry {
 void ask_on(Errands& errands, const std::shared_ptr<Inquiry>& asked) {
   const auto run = [asked](const Source& source) {
     const Source files = [&](const std::string& path) { return source(asked->takes_held ? held_path(path) : path); };
-    follow_source(asked->shown, files, asked->now);
+    follow_source(asked->shown, files, asked->now, *asked->turn);
     asked->is_done = true;
   };
   const auto note = [asked](const Reply& reply) {
+    if (reply.file && asked->shown.senders.empty()) asked->turn->earn(kHandoversAPage);
     if (reply.file) asked->shown.senders.push_back(reply.sender);
     asked->may_be_behind = reply.failure.contains(kNotCaughtUp) || reply.cause_is_lost;
     asked->is_busy = reply.retry_after.has_value();
@@ -68,7 +99,12 @@ void ask_on(Errands& errands, const std::shared_ptr<Inquiry>& asked) {
               {.run = run,
                .waits = kWaitsForCheckpoint,
                .retries_for = kLongestBusy,
-               .deadline = asked->deadline,
+               .deadline = asked->turn->deadline(),
+               .earned = [asked] { return asked->turn->earned(); },
+               .has_asked_enough =
+                   [asked](int /*busy_replies*/) {
+                     return asked->turn->need() == Need::kMostNodes && asked->may_be_behind && !asked->takes_held;
+                   },
                .on_reply = note},
               end);
 }
@@ -90,87 +126,144 @@ void renew_by_keys(Errands& errands, Client& client, WallTime now, std::function
               });
 }
 
+[[noreturn]] void fail_to_agree(const Shown& one, const Shown& other) {
+  throw Error(
+      "{} and {} show different committees, from epochs {} and {}. Unless one has just taken over, one of the two "
+      "lags or lies",
+      one.node, other.node, one.current.term_start.value, other.current.term_start.value);
+}
+
+// Whether `host` has only not seen all of `later`'s history. Naming a true committee takes no key, so that history
+// must have a seal of the host's committee. If a restart has passed that over, it must rest on the one just before.
+bool lags_behind(const Shown& host, const Shown& later) {
+  const Checkpoint& own = host.current;
+  if (own.term_start >= later.current.term_start) return false;
+  if (later.tenure_of(own.committee_id()) != nullptr) return true;
+  const auto makes_orphan = [&](const Skip& skip) { return skip.base + 1 == host.latest; };
+  return host.latest == own.term_start && own.trail.former && later.tenure_of(*own.trail.former) != nullptr &&
+         std::ranges::any_of(later.current.trail.restarts, makes_orphan);
+}
+
+// The latest committee that `needed` of them have reached. Throws Error unless all show parts of one history.
+// Every host can thus refuse a forged committee, or a true one that leaked keys keep in office.
+Checkpoint reached_by(std::size_t needed, std::vector<Shown> all) {
+  std::ranges::stable_sort(all, std::greater(), [](const Shown& each) { return each.current.term_start; });
+  const Shown& pivot = all.at(needed - 1);
+  const Digest id = pivot.current.committee_id();
+  std::vector<Shown> alike;
+  WallTime until = WallTime::max();
+  for (const Shown& host : all) {
+    const bool is_first = host.current.committee_id() == all.front().current.committee_id();
+    if (!is_first && std::ranges::none_of(all, std::bind_front(lags_behind, std::cref(host)))) {
+      fail_to_agree(all.front(), host);
+    }
+    if (host.current.term_start < pivot.current.term_start) continue;
+    const Tenure* const tenure = host.tenure_of(id);
+    if (tenure == nullptr) fail_to_agree(host, pivot);
+    until = std::min(until, tenure->until);
+    if (host.current.committee_id() == id) alike.push_back(host);
+  }
+  // A committee before it may be a forged one, unless each of the others has stopped at that one or earlier.
+  Shown& first = alike.front();
+  const auto is_past_outgoing = [&](const Shown& host) {
+    return first.outgoing && host.current.term_start > first.outgoing->term_start && host.current.committee_id() != id;
+  };
+  if (std::ranges::any_of(all, is_past_outgoing)) first.outgoing.reset();
+  first.current.in_office_at = until;
+  return agreed_by(alike);
+}
+
 // Over years some hosts will be gone, so not all need answer. But any that shows another signed history stops it.
 struct Poll {
   Errands& errands;
   Client& client;
   WallTime now;
   std::function<void(const std::string&)> then;
-  std::vector<std::string> alive;
+  std::multimap<Epoch, std::string> alive;  // Those that lag come first, so that the others go on from there.
   std::vector<std::string> failures;
   std::vector<Shown> shown;
+
+  const std::vector<std::string>& hosts() const { return client.pins().renew_from; }
+  std::size_t needed() const { return hosts().size() / 2 + 1; }
 };
 
-void ask_next_host(const std::shared_ptr<Poll>& poll) {
-  auto& [errands, client, now, then, alive, failures, shown] = *poll;
-  if (const std::size_t hosts = client.pins().renew_from.size(); 2 * failures.size() >= hosts) {
-    fail_to_renew(fmt::format("over half of its {} pinned hosts must answer; {}", hosts, fmt::join(failures, "; ")));
-  }
-  if (!alive.empty()) {
-    const Url host = alive.front();
-    alive.erase(alive.begin());
-    return ask_for_checkpoint(errands, host, client.checkpoint(), shown, now,
-                              errands.transport().now() + kLongestDownloadTime, [poll](Shown answer) {
-                                answer.failure.empty() ? poll->shown.push_back(std::move(answer))
-                                                       : poll->failures.push_back(answer.failure);
-                                ask_next_host(poll);
-                              });
-  }
+void conclude(Poll& poll) {
   try {
-    client.renew(agreed_by(shown), now);
+    poll.client.renew(reached_by(poll.needed(), poll.shown), poll.now);
   } catch (const Error& cause) {
     fail_to_renew(cause.what());
   }
   std::string vouchers;
-  for (const Shown& each : shown) vouchers += (vouchers.empty() ? "" : " and ") + each.node.shown();
-  then(vouchers);
+  for (const Shown& each : poll.shown) {
+    if (each.current.term_start < poll.client.checkpoint().term_start) continue;
+    vouchers += (vouchers.empty() ? "" : " and ") + each.node.shown();
+  }
+  poll.then(vouchers);
 }
 
 // A client tries again every few minutes. So it downloads years of handovers only once enough hosts seem to be there.
-void renew_by_hosts(const std::shared_ptr<Poll>& poll) {
-  const std::vector<std::string>& hosts = poll->client.pins().renew_from;
-  for (const std::string& host : hosts) {
-    const auto greet = [poll, host](const Source& source) {
+void poll_on(const std::shared_ptr<Poll>& poll, std::size_t greeted) {
+  const std::vector<std::string>& hosts = poll->hosts();
+  if (hosts.size() - poll->failures.size() < poll->needed()) {
+    fail_to_renew(
+        fmt::format("over half of its {} pinned hosts must answer; {}", hosts.size(), fmt::join(poll->failures, "; ")));
+  }
+  if (greeted < hosts.size()) {
+    const auto greet = [poll, host = hosts[greeted]](const Source& source) {
       const Statement latest = statement_at(source, "/v1/epochs/latest/statement");
       require(latest.network == poll->client.checkpoint().network, "it is of another network");
       require(latest.closed_at >= poll->now - kLongestTrust, "its latest verdict is too old to trust");
-      poll->alive.push_back(host);
+      poll->alive.emplace(latest.epoch, host);
     };
-    poll->errands.add({host}, {.run = greet, .takes_held = true},
-                      [poll, host, is_last = &host == &hosts.back()](const std::vector<Problem>& problems) {
-                        if (std::ranges::count(poll->alive, host) == 0) poll->failures.push_back(told(problems));
-                        if (is_last) ask_next_host(poll);
-                      });
+    const Transport& transport = poll->errands.transport();
+    return poll->errands.add({hosts[greeted]},
+                             {.run = greet, .takes_held = true, .deadline = transport.now() + turn_of(transport)},
+                             [poll, greeted, alive = poll->alive.size()](const std::vector<Problem>& problems) {
+                               if (poll->alive.size() == alive) poll->failures.push_back(told(problems));
+                               poll_on(poll, greeted + 1);
+                             });
   }
+  if (poll->alive.empty()) return conclude(*poll);
+  const Url host = poll->alive.extract(poll->alive.begin()).mapped();
+  ask_for_checkpoint(poll->errands, host, poll->client.checkpoint(), poll->shown, poll->now, Need::kMostNodes,
+                     [poll, greeted](Shown answer) {
+                       answer.failure.empty() ? poll->shown.push_back(std::move(answer))
+                                              : poll->failures.push_back(answer.failure);
+                       poll_on(poll, greeted);
+                     });
 }
 
 }  // namespace
 
+const Tenure* Shown::tenure_of(const Digest& committee) const {
+  const auto found = std::ranges::find(succession, committee, &Tenure::committee);
+  return found == succession.end() ? nullptr : &*found;
+}
+
 void ask_for_checkpoint(Errands& errands, const Url& node, const Checkpoint& start, std::span<const Shown> earlier,
-                        WallTime now, SteadyTime deadline, std::function<void(Shown)> then) {
-  const auto whole =
-      std::make_shared<Inquiry>(Inquiry{{.node = node, .current = start}, now, deadline, std::move(then)});
+                        WallTime now, Need need, std::function<void(Shown)> then) {
+  const auto turn = std::make_shared<Turn>(errands.transport(), need);
+  const auto whole = std::make_shared<Inquiry>(Inquiry{{.node = node, .current = start}, now, turn, std::move(then)});
   const auto guide =
       std::ranges::find_if(earlier, [](const Shown& each) { return each.failure.empty() && each.passed; });
   if (guide == earlier.end()) return ask_on(errands, whole);
-  // If it answers and cannot go on from there, the other's history may be the forged one.
-  const auto end = [&errands, whole](Shown shown) {
-    shown.failure.empty() || shown.senders.empty() ? whole->then(std::move(shown)) : ask_on(errands, whole);
+  // If it answers and cannot go on from there, the other's history may be the forged one. If it stops there, the very
+  // committee is the other's word.
+  const Checkpoint& passed = guide->passed.value();
+  const auto end = [&errands, whole, from = passed.term_start](Shown shown) {
+    const bool has_gone_on = shown.failure.empty() && shown.current.term_start > from;
+    if (has_gone_on || shown.senders.empty()) return whole->then(std::move(shown));
+    whole->turn->earn(kHandoversAPage);  // So that a false guide cannot use up its time.
+    ask_on(errands, whole);
   };
-  ask_on(errands,
-         std::make_shared<Inquiry>(Inquiry{{.node = node, .current = guide->passed.value()}, now, deadline, end}));
+  ask_on(errands, std::make_shared<Inquiry>(Inquiry{{.node = node, .current = passed}, now, turn, end}));
 }
 
 Checkpoint agreed_by(std::span<const Shown> all) {
   Checkpoint first = all.front().current;
   std::optional<Checkpoint> outgoing = all.front().outgoing;
   for (const Shown& other : all.subspan(1)) {
-    if (other.current.committee_id() != first.committee_id()) {
-      throw Error(
-          "{} and {} show different committees, from epochs {} and {}. Unless one has just taken over, one of the two "
-          "lags or lies",
-          all.front().node, other.node, first.term_start.value, other.current.term_start.value);
-    }
+    if (other.current.committee_id() != first.committee_id()) fail_to_agree(all.front(), other);
     first.in_office_at = std::min(first.in_office_at, other.current.in_office_at);
     // A forged succession can end in the true committee, so all must show the same one before that too.
     if (encode(outgoing) != encode(other.outgoing)) outgoing.reset();
@@ -186,7 +279,7 @@ Checkpoint agreed_by(std::span<const Shown> all) {
 void renew_by_pins(Errands& errands, Client& client, WallTime now, std::function<void(const std::string&)> then) {
   if (client.pins().renew_from.empty()) client.checkpoint().check_age(now);
   if (!client.pins().renew_keys.empty()) return renew_by_keys(errands, client, now, std::move(then));
-  renew_by_hosts(std::make_shared<Poll>(Poll{errands, client, now, std::move(then)}));
+  poll_on(std::make_shared<Poll>(Poll{errands, client, now, std::move(then)}), 0);
 }
 
 }  // namespace driftway::client

@@ -6,21 +6,32 @@
 
 namespace driftway::client {
 
+struct Tenure {
+  Digest committee;  // Its id.
+  WallTime until;    // The last time at which it is shown in office.
+};
+
 // Where one node's handovers lead.
 struct Shown {
   Url node;
   std::string failure;  // If it is not empty, the rest means nothing.
   Checkpoint current;
+  Epoch latest;                        // Whose seal dates that one.
   std::optional<Checkpoint> outgoing;  // The earliest before it that clients may still need.
   std::optional<Checkpoint> passed;    // The last before those two.
-  std::vector<Digest> succession;      // The ids of the committees that it has shown, up to the current one.
+  std::vector<Tenure> succession;      // Of the committees whose seals it has shown, up to the current one.
   std::vector<Sender> senders;         // Of its files.
+
+  const Tenure* tenure_of(const Digest& committee) const;  // Null if it has not shown that one.
 };
+
+// One node of several that may be done without gets only a bounded turn, and no time to catch up with its peers.
+enum class Need : std::uint8_t { kThisNode, kMostNodes };
 
 // Years of handovers need checking only once. So if any of the `earlier` has led from `start`, the node is first asked
 // to go on from the last committee that that one passed. Those that it then leads to are its own word all the same.
 void ask_for_checkpoint(Errands& errands, const Url& node, const Checkpoint& start, std::span<const Shown> earlier,
-                        WallTime now, SteadyTime deadline, std::function<void(Shown)> then);
+                        WallTime now, Need need, std::function<void(Shown)> then);
 
 // Throws Error unless all show one committee. While a verdict of an earlier one is valid, the checkpoint names that, so
 // clients can keep it.

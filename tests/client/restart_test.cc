@@ -190,7 +190,7 @@ TEST(ClientRestart, ACheckpointThatIsMadeFromAnOrphanStillLeadsOn) {
   client::Errands errands(transport);
   std::optional<Client> client;
   client::ask_for_checkpoint(errands, "old", client::Checkpoint::of(*log.chain.network), {}, log.now() + 48h,
-                             SteadyTime::max(),
+                             client::Need::kThisNode,
                              [&](const client::Shown& shown) { client.emplace(client::agreed_by({&shown, 1})); });
   errands.finish();
   log.chain.context = before;

@@ -75,8 +75,7 @@ bool was_passed_over(const Checkpoint& committee, const Trail& line) {
 bool contradicts(const Source& source, Checkpoint followed, const Shown& vouched) {
   const Checkpoint& last = vouched.current;
   const auto is_rival = [&](const Checkpoint& committee) {
-    return committee.term_start <= last.term_start &&
-           std::ranges::count(vouched.succession, committee.committee_id()) == 0;
+    return committee.term_start <= last.term_start && vouched.tenure_of(committee.committee_id()) == nullptr;
   };
   bool does = false;
   try {
@@ -125,7 +124,7 @@ Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& 
   std::vector<Shown> shown;
   Errands errands(transport);
   for (const Url& node : nodes) {
-    ask_for_checkpoint(errands, node, start, shown, now, SteadyTime::max(), [&](Shown answer) {
+    ask_for_checkpoint(errands, node, start, shown, now, Need::kThisNode, [&](Shown answer) {
       if (!answer.failure.empty()) throw Error("{}", answer.failure);
       vouchers.add(node, answer.senders);
       shown.push_back(std::move(answer));
