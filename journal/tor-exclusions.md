@@ -23,7 +23,7 @@ Tor's manual does not mention `accept` in this option. If a later Tor drops it, 
 The fingerprints only save time. Tor tries the patterns one by one, for every router and each circuit, but looks a fingerprint up first.
 They are renewed only with the list, since Tor gives up its circuits at each change of the option.
 
-For the last two rows the follower watches `CIRC` and `CIRC_MINOR`. Tor tells of a new hop before it is built, and the follower keeps no unused circuit about. Another controller can still be quicker than the follower.
+For the last two rows the follower watches `CIRC` and `CIRC_MINOR`. That fails while it hangs, so for middles it also [refuses the options](bugs/a-hung-follower-lets-streams-over-unlisted-middles.md) that make Tor add a hop. Another controller can still be quicker than the follower.
 
 ## Options that lost
 

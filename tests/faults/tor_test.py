@@ -251,6 +251,43 @@ class TorTest(MirrorsTest):
         self.await_words("few", "by --hop as Tor's ExcludeExitNodes leaves them out")
         self.assertIn(CLOSED, few.option("ExitNodes"))
 
+    def test_a_follower_takes_no_tor_whose_settings_lead_around_the_list(self):
+        saved = f"${'0' * 40},accept 127.0.0.1:5000,0.0.0.0/0,${CLOSED}"
+        for place, (hop, line, words) in enumerate(
+            (
+                ("exit", f"ExcludeExitNodes r1,{saved}", "SAVECONF would keep the list"),
+                ("exit", "ExcludeExitNodes accept 127.0.0.0/8,*4", "an `accept` in its ExcludeExitNodes"),
+                ("middle", "MapAddress a.test a.test.r1.EXIT\nMapAddress b.test c.test", "`MapAddress"),
+                ("middle", "TrackHostExits .", "`TrackHostExits"),
+                ("middle", "UseMicrodescriptors 0", "`UseMicrodescriptors 0"),
+                ("middle", "FetchUselessDescriptors 1", "`FetchUselessDescriptors 1"),
+            )
+        ):
+            name, port = f"tor{place}", 9050 + 2 * place
+            self.follow(name, f"127.0.0.1:{port + 1}", "--hop", hop)
+            self.await_words(name, "valid until")
+            tor = TorClient(self.folder / name, f"DisableNetwork 1\n{line}\n%include {self.folder / name}.conf\n", port)
+            self.addCleanup(tor.stop)
+            self.await_words(name, words)
+            need(
+                lambda tor=tor, hop=hop: re.fullmatch(r"(\$\w{40},?){2,3}", tor.option(f"{hop.title()}Nodes")),
+                "no list",
+            )
+        self.assertNotIn("accept", (self.folder / "tor0.torrc").read_text())
+
+    def test_a_stream_that_waits_for_tors_start_outlasts_its_first_circuit(self):
+        self.start_network(2)
+        tor, _ = self.followed_tor("middle", "--hop", "middle")
+        tor.reach("127.0.0.1", self.port, "")
+        slow = int(self.serve(lambda asked: (time.sleep(2), asked.reply(b"hello"))).rpartition(":")[2])
+        for _ in range(3):
+            tor.process.terminate()
+            tor.process.wait()
+            tor.start()
+            with need(lambda: tor.stream("127.0.0.1", slow, seconds=30), "a stream") as stream:
+                stream.sendall(b"GET / HTTP/1.0\r\n\r\n")
+                self.assertIn(b"hello", stream.makefile("rb").read())
+
     def test_a_follower_gets_through_its_tor_whatever_the_socks_port_demands(self):
         self.start_network(2)
         tors = {}

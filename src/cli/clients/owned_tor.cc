@@ -25,7 +25,8 @@ constexpr int kStatusAfterSignal = 128;  // Plus the signal, as in a shell.
 // quote that never ends, so Tor refuses the whole file. Only a bridge authority uses the option.
 const client::TorSettings::value_type kSpoilerOfSavedFiles{
     "BridgePassword", R"( \"driftway-audit: SAVECONF wrote a list of relays here that would never expire. )"
-                      "Remove this line and that list, and put the %include back"};
+                      "Put the old torrc back, or remove this line and every line that has the list, such as "
+                      "ExitNodes and ExcludeExitNodes, and put the %include back"};
 
 std::vector<std::string> parts_of(std::string_view text, std::string_view separators) {
   std::vector<std::string> parts;
@@ -48,6 +49,19 @@ std::vector<std::string> routers_at(Hop hop, const std::string& circuit, bool gr
   if (hop == Hop::kMiddle) return {path.begin() + 1, path.end() - (path.size() > 2 && !grows ? 1 : 0)};
   if (words[1] != "BUILT" || flags.contains("IS_INTERNAL")) return {};
   return {path.back()};
+}
+
+// For a stream that has a particular exit, Tor adds that to an unused circuit, whose last hop so becomes a middle. No
+// option stops that, and a follower that hangs could not.
+void check_names_no_exit(TorControl& tor) {
+  const auto refuse = [](std::string_view line) {
+    throw Error("with `{}`, Tor may take a middle from outside the list. Remove that line, and reload Tor", line);
+  };
+  if (boost::icontains(tor.option("MapAddress") + ",", ".exit,")) refuse("MapAddress ... .exit");
+  if (!tor.option("TrackHostExits").empty()) refuse("TrackHostExits");
+  // With full descriptors, a relay is the exit for its own address.
+  if (tor.option("UseMicrodescriptors") == "0") refuse("UseMicrodescriptors 0");
+  if (tor.option("FetchUselessDescriptors") == "1") refuse("FetchUselessDescriptors 1");
 }
 
 }  // namespace
@@ -128,9 +142,15 @@ void OwnedTor::take_over() {
   if (client::users_exit_exclusions(exclusions).size() > kLongestUsersExclusionsBytes) {
     throw Error("its {} has over {} bytes", client::kExcludedExits, kLongestUsersExclusionsBytes);
   }
+  if (hop_ == Hop::kMiddle) check_names_no_exit(*tor_);
   tor_->order("TAKEOWNERSHIP");
   is_owned_ = true;
-  if (!present.contains(nobody)) undo_saving();
+  const bool has_own_exception = client::lets_an_exit_pass(client::users_exit_exclusions(exclusions));
+  if (!present.contains(nobody) || (client::lets_an_exit_pass(exclusions) && !has_own_exception)) undo_saving();
+  if (has_own_exception) {
+    closed_ = options_.unmarked_closing_settings();
+    throw Error("an `accept` in its {} would keep the hop open. Remove that, and reload Tor", client::kExcludedExits);
+  }
   if (hop_ == Hop::kExit && !exclusions.contains(client::excluding_every_exit())) {
     tell(
         "Tor lacks the fragment's {}, and may use any exit while no follower runs. Remove that option from Tor's "
@@ -141,10 +161,10 @@ void OwnedTor::take_over() {
   }
   tor_->order(
       fmt::format("SETEVENTS CIRC CIRC_MINOR CONF_CHANGED NEWCONSENSUS NOTICE{}", own_user_.empty() ? "" : " STREAM"));
-  last_failure_.clear();
-  tell("the Tor at {} now gets the list, and will exit if this process is killed", address_);
   look();
   enforce();
+  last_failure_.clear();
+  tell("the Tor at {} now gets the list, and will exit if this process is killed", address_);
 }
 
 // Somebody has taken the spoiler out of a saved torrc, and left the list. The hop is closed without the mark, so that
@@ -167,6 +187,7 @@ void OwnedTor::let_go() {
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): Tor is gone, or exits at the next line.
   }
   tor_.reset();
+  first_circuit_.clear();
   if (view_) ++changes_;
   view_.reset();
 }
@@ -182,6 +203,7 @@ void OwnedTor::enforce() {
     closed_.clear();  // The hop is no longer this follower's to close.
     throw Error("it has since read another fragment for that hop");
   }
+  if (hop_ == Hop::kMiddle) check_names_no_exit(*tor_);
   if (!has_list()) list_ = {};
   const bool is_open = !list_.routers.empty();
   const bool is_behind = !own_user_.empty();
@@ -256,7 +278,8 @@ void OwnedTor::close_unlisted_circuits() {
 // calls cannibalizing, and the last hop then becomes a middle. So the first circuit is not left lying about.
 void OwnedTor::on_circuit(const std::string& event) {
   const std::string circuit = event.substr(event.find(' ') + 1);
-  if (circuit.starts_with(first_circuit_ + " BUILT ")) close_circuit(circuit);
+  if (circuit.starts_with(first_circuit_ + " BUILT "))
+    tor_->attempt(fmt::format("CLOSECIRCUIT {} IfUnused", first_circuit_));
   const std::string_view head = std::string_view(circuit).substr(0, circuit.find(" SOCKS_"));
   const bool grows = head.contains(" CANNIBALIZED ") && !head.contains(" PURPOSE=HS_CLIENT_REND");
   const std::vector<std::string> routers = routers_at(hop_, circuit, grows);

@@ -166,6 +166,8 @@ std::string excluding_all_exits_but(std::span<const TorRouter* const> listed, co
   return fmt::format("{},{}", part, kPartEnd);
 }
 
+bool lets_an_exit_pass(std::string_view value) { return value.contains("accept ") || value.contains("accept\t"); }
+
 bool let_same_exits_pass(std::string_view part, std::string_view other) {
   return part.substr(0, part.find(kAllOthers)) == other.substr(0, other.find(kAllOthers));
 }

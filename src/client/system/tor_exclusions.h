@@ -31,6 +31,7 @@ std::string excluding_every_exit();                         // The part for a cl
 // learns of later. Tor tries those one by one, so as many other routers as fit in `most_bytes` are named outright.
 std::string excluding_all_exits_but(std::span<const TorRouter* const> listed, const TorConsensus& consensus,
                                     std::size_t most_bytes);
+bool lets_an_exit_pass(std::string_view value);  // Then nothing that follows it can close the hop.
 bool let_same_exits_pass(std::string_view part, std::string_view other);
 
 }  // namespace driftway::client
