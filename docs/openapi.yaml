@@ -839,7 +839,7 @@ components:
           properties:
             step:
               description: Where its claim ended. The last two are verified, and the three before them were admitted by the proof.
-              enum: [barred, resting, no-witness, witnesses-in-doubt, too-slow, outvoted, provers-refused, no-address, refused, earlier-proof, proved]
+              enum: [barred, resting, no-witness, witnesses-in-doubt, too-slow, outvoted, lost-witnesses, jurors, elders, provers-refused, no-address, refused, earlier-proof, proved]
             proved_now: {type: boolean, description: "This epoch's times prove it, if every witness is believed."}
             epochs_left: {type: integer, description: Later epochs in which it can stand on its last proof.}
             far_chance: {type: [number, "null"], description: "The fitted part's chance that it is over 1,000 km from its claim."}

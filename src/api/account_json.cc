@@ -80,9 +80,9 @@ Json group_of(const Account& account) {
 }
 
 Json proving_of(const Account& account) {
-  constexpr std::array kSteps{"barred",   "resting",       "no-witness",      "witnesses-in-doubt",
-                              "too-slow", "outvoted",      "provers-refused", "no-address",
-                              "refused",  "earlier-proof", "proved"};
+  constexpr std::array kSteps{"barred",         "resting", "no-witness", "witnesses-in-doubt", "too-slow",   "outvoted",
+                              "lost-witnesses", "jurors",  "elders",     "provers-refused",    "no-address", "refused",
+                              "earlier-proof",  "proved"};
   if (!account.proving) return {};
   const Explanation::Proving& proving = *account.proving;
   return {{"step", kSteps.at(std::to_underlying(proving.step))},

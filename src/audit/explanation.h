@@ -49,6 +49,9 @@ struct Explanation {
       kWitnessesInDoubt,
       kTooSlow,
       kOutvoted,        // Some answers were quick enough, and too few others agree.
+      kLostWitnesses,   // From version 6 on, as are the next two. Near witnesses who once found it quick no longer do.
+      kJurors,          // A few witnesses who may be its town's true locals find it, or much of the town, far away.
+      kElders,          // It is newer than its town's oldest witnesses, and too few of those find it quick.
       kProversRefused,  // The proof admits it, but only by witnesses whom the fitted part does not believe.
       kNoAddress,       // It admits it, but too few of those witnesses timed any one address.
       kRefused,         // It admits it, and the fitted part does not believe the claim.

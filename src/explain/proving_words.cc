@@ -41,6 +41,9 @@ class ProvingTeller : Teller {
   void answer() {
     const std::string claim = claim_text();
     const char* proved = proving_.is_proved_now ? "proves" : "lately proved";
+    // Slow answers to witnesses who count for nothing are not the cause.
+    if (finding_.reason == Reason::kTooFewWitnesses && count(could_prove) > 0 && proving_.step > Step::kResting)
+      return answer_no_believed_witness(claim);
     switch (proving_.step) {
       case Step::kProved:
         return say("Verified: it answered its witnesses too fast to be far from its claim, {}.", claim);
@@ -63,6 +66,24 @@ class ProvingTeller : Teller {
             claim);
         return advise(
             "Check that its UDP `probe_port` is open at each of its addresses, or list only those that work.");
+      case Step::kLostWitnesses:
+        say("Unverified: witnesses near its claim, {}, who once found it quick now find it slow or silent. A relay "
+            "that "
+            "has moved away looks like that, and other towns cannot tell that it has not.",
+            claim);
+        return advise_on_speed();
+      case Step::kJurors:
+        say("Unverified: some witnesses at its claim, {}, find it or much of its town far away, and other towns cannot "
+            "tell who is right. They may be the only ones who are really there, so no majority outvotes them.",
+            claim);
+        advise_on_claim();
+        return advise("If they are right, keep it running. The doubt ends when those witnesses find the town near.");
+      case Step::kElders:
+        say("Unverified: it is newer than the oldest witnesses at its claim, {}, and too few of those found it quick. "
+            "Newer ones could be its friends, so their word alone will not do.",
+            claim);
+        if (count(was_slow) > 0) return advise_on_speed();
+        return advise("Keep it running. It is proved once those witnesses have timed it.");
       case Step::kOutvoted:
         say("Unverified: {} of the {} witnesses near its claim, {}, got an answer that was quick enough, but too few "
             "of "
@@ -129,8 +150,18 @@ class ProvingTeller : Teller {
     say("Verified on an earlier proof: believed witnesses did not prove its claim, {}, in this epoch, but lately did. "
         "Further epochs for which that can last: {}.",
         claim, proving_.proof_left);
-    advise("Nothing needs doing if this passes, as a full line in the evening does. Otherwise it will be unverified.");
+    advise(
+        "Nothing needs doing if this passes. Otherwise it will be unverified, and sooner if its times look like a "
+        "move.");
     if (count(was_slow) > count(was_quick)) advise_on_delay();
+  }
+
+  void answer_no_believed_witness(const std::string& claim) {
+    say("Unverified: no believed witness that timed it could have proved its claim, {}, however quick the answer. The "
+        "rule's fitted part believes none of those who are near enough.",
+        claim);
+    advise_on_claim();
+    advise("If they are right, no change to this machine will help. It takes verified relays nearer to this one.");
   }
 
   void answer_no_witness(const std::string& claim) {

@@ -18,6 +18,7 @@ inline constexpr std::int32_t kProofKm = kFalseKm - 30;  // Both claims are roun
 inline constexpr std::int32_t kVouchingKm = 500;         // No true time from farther off is quick enough.
 inline constexpr std::int32_t kNextTownKm = 100;         // A nearer witness is a neighbour, whatever its town.
 inline constexpr std::uint8_t kDay = 24;                 // In epochs.
+inline constexpr int kWhole = scoring::kWhole;           // Shares are in thousandths.
 
 // The model's fastest curve, both ways.
 class Curve {
@@ -76,6 +77,7 @@ class Evidence {
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(subjects.size()); }
   std::uint32_t town_of(std::uint32_t relay) const { return draw.towns.town_of[relay]; }
+  bool are_neighbours(std::uint32_t a, std::uint32_t b) const { return town_of(a) == town_of(b); }
   const Record& record(std::uint32_t relay) const { return subjects[relay].standing.record; }
 
   // In step with Schedule::partners_of.
@@ -125,6 +127,7 @@ class Evidence {
   bool is_quick(std::int32_t km, RoundTrip time) const {
     return km <= kVouchingKm && km + curve.reach_km(time) <= kProofKm;
   }
+  bool is_quick(std::int32_t km, Ticks time) const { return km <= kVouchingKm && time < curve.fastest(kProofKm - km); }
 
   const Curve curve;
   const scoring::Rivals rivals;

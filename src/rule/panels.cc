@@ -41,6 +41,24 @@ Slot remembered(const Evidence& evidence, std::uint32_t relay, std::size_t slot)
   return partner != Draw::kNobody && kept.tag != 0 && kept.tag == evidence.tag(partner) ? kept : Slot{};
 }
 
+std::vector<Slot> pasts_of(const Evidence& evidence) {
+  const Schedule& schedule = evidence.draw.schedule;
+  std::vector<Slot> pasts(schedule.partners.size());
+  for_each_index(evidence.size(), [&](std::uint32_t relay) {
+    for (std::size_t slot = 0; slot < kSlots; ++slot) {
+      if (const auto timing = evidence.with_panel(relay, slot))
+        pasts[timing->entry] = remembered(evidence, relay, slot);
+    }
+  });
+  // Partners ascend, so each relay's entries are met in their order.
+  std::vector<std::uint32_t> next = schedule.first;
+  for (std::size_t entry = 0; entry < pasts.size(); ++entry) {
+    const std::uint32_t mirror = next[schedule.partners[entry].value]++;
+    if (pasts[entry].tag != 0) pasts[mirror] = pasts[entry];
+  }
+  return pasts;
+}
+
 std::vector<Standing> aged_standings(const Evidence& evidence) {
   const std::vector<std::uint16_t> tags = tags_of(evidence.subjects);
   return map_indices(evidence.size(), [&](std::uint32_t relay) {
@@ -54,9 +72,12 @@ std::vector<Standing> aged_standings(const Evidence& evidence) {
       if (!timing) continue;
       kept.tag = tags[timing->partner];
       const RoundTrip time = timing->slower();
-      if (!time.answered()) continue;
-      kept.last = time_code(time);
-      kept.least = std::min(kept.least, kept.last);
+      if (timing->has_silence()) {
+        if (!evidence.bar(timing->partner)) kept.last = Slot::kSilent;
+      } else if (time.answered()) {
+        kept.last = time_code(time);
+        kept.least = std::min(kept.least, kept.last);
+      }
     }
     return standing;
   });

@@ -8,7 +8,8 @@
 namespace driftway::rule6 {
 
 // Each relay counts only by its own report, so nobody who is dead or silent takes another's away. Half of the roster is
-// few enough that the colluders have no veto, and so many that they are under a third of those heard.
+// few enough that the colluders have no veto, and so many that they are under a third of those heard. Colluders have
+// time to ask all their partners, so for that the honest must ask two fifths of theirs.
 bool is_complete(const Schedule& schedule, const Measurements& measurements, std::span<const Subject> subjects) {
   const std::size_t relays = schedule.first.size() - 1;
   std::size_t expected = 0;
@@ -18,7 +19,8 @@ bool is_complete(const Schedule& schedule, const Measurements& measurements, std
     ++expected;
     const auto own = schedule.part_of(measurements, relay);
     const auto answers = std::ranges::count_if(own, &RoundTrip::answered);
-    measured += answers > 0 && 4 * answers >= std::ssize(own) ? 1 : 0;
+    const auto asked = std::ranges::count_if(own, &RoundTrip::asked);
+    measured += answers > 0 && 4 * answers >= std::ssize(own) && 5 * asked >= 2 * std::ssize(own) ? 1 : 0;
   }
   return relays == 1 || 2 * measured > expected;
 }
@@ -30,7 +32,9 @@ Judgement judge(const LatencyModel& model, const Weights& weights, std::span<con
     for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
     return judgement;
   }
-  const Evidence evidence(model, subjects, drawn, measurements);
+  std::vector<Subject> aged(subjects.begin(), subjects.end());
+  age_proofs(aged, epoch);
+  const Evidence evidence(model, aged, drawn, measurements);
   const Hearing hearing(evidence, weights);
   judgement.findings = findings_of(model, hearing);
   judgement.standings = aged_standings(evidence);
@@ -38,6 +42,7 @@ Judgement judge(const LatencyModel& model, const Weights& weights, std::span<con
     Finding& finding = judgement.findings[relay];
     Standing& standing = judgement.standings[relay];
     const bool is_verified = finding.status == Status::kVerified;
+    standing.judged_in = epoch;
     standing.record = hearing.records[relay];
     standing.repute = with_finding(hearing.reputes[relay], is_verified, epoch);
     finding.since = standing.repute.verified_since;

@@ -4,6 +4,7 @@
 //   draw.h      who times whom
 //   evidence.h  the reports, and who is offline or rejected
 //   dissent.h   who is at odds with its town; bearings.h is what other towns say of that
+//   jury.h      whom no number of keys outvotes; losses.h and elders.h are what it goes by
 //   proof.h     the proof by timing, which admits
 //   network.h   the fitted part, which may only refuse; inputs.h is what it sees
 //   hearing.h   the two together; families.h is which addresses they vouch for
@@ -26,8 +27,8 @@ struct Judgement {
   std::shared_ptr<const Notes> notes;  // For explain(). Null if not complete.
 };
 
-// Whether over half of the relays that are expected report answers from a quarter of their partners. Without
-// `subjects`, all are expected.
+// Whether over half of the relays that are expected asked two fifths of their partners, and report answers from a
+// quarter. Without `subjects`, all are expected.
 bool is_complete(const Schedule& schedule, const Measurements& measurements, std::span<const Subject> subjects = {});
 
 // `drawn` is draw() of these subjects.

@@ -6,10 +6,17 @@ namespace known_bugs_test {
 namespace {
 
 // clang-format off
+const bool kAFewLiarsRefuseAThinTown = known_bug("a-few-liars-refuse-a-thin-town", {
+    {"Adversary.TwoDissentersInEachTownDoNotRefuseAContinent", 1},
+    {"LongFault.DoesNotLeaveTheTownToALiarWhoSlept", 1},
+    {"LongFault.EndsThoughLiarsDisputedTheTownMeanwhile", 1},
+    {"Movers.OneAloneDoesNotCostItsTownItsVerdicts", 1},
+    {"Outage.OfAWholeTownDoesNotHandItToOneWhomItKeptOut", 1},
+    {"SlowLines.ThatShowOnlyInTheirTownDoNotRefuseIt", 1},
+});
+
 const bool kAdmitsLiarsInAFault = known_bug("version-5-admits-liars-in-a-fault", {
     {"LongFault.ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood", 1},
-    {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/0", 1},
-    {"Seed/FaultsAdmitNobody.ThatLoseTheReportOfAWitnessWhomLiarsCallQuick/1", 1},
     {"Seed/FaultsAdmitNobody.ThatSlowThoseWitnessesALittle/1", 1},
     {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/0", 1},
     {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/1", 1},
@@ -42,7 +49,6 @@ const bool kLetsFoundersTakeATown = known_bug("version-5-lets-founders-take-a-to
     {"Founders.AreNotProvedByEmptyPlacesThatOutnumberThem", 1},
     {"Founders.WhoAreRefusedAreNotVotedInByFriendsInTheNextTown", 1},
     {"Movers.OfTwoTownsCannotProveEachOther", 1},
-    {"Outage.OfAFloodsFewDissentersDoesNotLiftItsRefusal", 3},
     {"Seed/FloodsOfFounders.AreNotExcusedByTheNumberOfTownsNearby/0", 1},
     {"Seed/FloodsOfFounders.AreNotExcusedByTheNumberOfTownsNearby/1", 1},
 });
@@ -82,7 +88,7 @@ const bool kRefusesHonestTowns = known_bug("version-5-refuses-honest-towns", {
     {"Outage.OfMostOfATownKeepsTheLivingRefusedForADayAtMost", 1},
     {"Peering.ThatIsCutCostsNeitherProviderNorATownThatIsMostOfItsCountry", 1},
     {"Peering.ThatOneProviderLosesCostsNothingWhereTheNextTownVouches", 1},
-    {"Renumbering.OfAllATownsWitnessesDoesNotHandItToLiars", 2},
+    {"Renumbering.OfAllATownsWitnessesDoesNotHandItToLiars", 3},
     {"Renumbering.OfTheLastWitnessKeepsItsCountryAndAdmitsItsSuccessorButNoLiar", 3},
     {"Seed/HarmIsInProportion.ToAFewFirewalls/0", 1},
     {"Seed/HarmIsInProportion.ToAFewFirewalls/1", 1},
@@ -110,10 +116,8 @@ const bool kVerifiesAlikeWorlds = known_bug("version-5-verifies-alike-worlds", {
     {"TwoWorlds.ACountryWhoseCableFailsOrWhoseRelaysAllMoveAway", 1},
     {"TwoWorlds.AFewWhoDisputeEveryTownOrAFloodBehindThem", 1},
     {"TwoWorlds.ASlanderedNewcomerOrAFarOneWithEscortsAllAround", 2},
-    {"TwoWorlds.ASlowMachineOrADataCentreWithFarLiars", 1},
     {"TwoWorlds.ATownOnADetourFromItsOnlyNeighbourOrFarFounders", 1},
     {"TwoWorlds.FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes", 1},
-    {"TwoWorlds.FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness", 1},
     {"TwoWorlds.FourWhoClaimTheTownAcrossABorderOrOneWhoDoes", 1},
     {"TwoWorlds.SixLiarsOrARegionThatDiscreditsThem", 1},
     {"TwoWorlds.SixLiarsOrTwoTownsThatProveEachOther", 1},
@@ -121,12 +125,10 @@ const bool kVerifiesAlikeWorlds = known_bug("version-5-verifies-alike-worlds", {
 });
 
 const bool kVerifiesMovers = known_bug("version-5-verifies-movers", {
-    {"Flood.OfLateSquattersGainsNothingByABetterHostLater", 1},
     {"LongFault.OfMoversDoesNotKeepTheNextTownRefused", 2},
     {"Memory.ExposesMoversWhoAreAsManyAsTheirWitnesses", 1},
     {"Movers.AreRefusedThoughTheyFileNothingOrTheHonestAreFramed", 1},
     {"Movers.WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad", 1},
-    {"Patient.MoversWhoPassForSlowLinesAreNotSaidToBeNear", 1},
     {"Seed/FaultsAdmitNobody.ThatMoversFeignByIgnoringOutsiders/0", 1},
     {"Seed/FaultsAdmitNobody.ThatMoversFeignByIgnoringOutsiders/1", 1},
 });

@@ -95,8 +95,7 @@ TEST(Adversary, AFarIpv6AddressIsNotOffered) {
   };
   for (int epoch = 0; epoch < 2 * kSettlingEpochs; ++epoch) world.play({}, silence);
   ASSERT_GT(world.share_verified(liars), 0.5);
-  EXPECT_LE(10 * world.network.vouched(liars, kIpv4 | kIpv6), std::ssize(liars));
-  KNOWN_BUG("version-5-mistakes-address-families", world.network.vouched(liars, kIpv4 | kIpv6) == 0);
+  EXPECT_EQ(world.network.vouched(liars, kIpv4 | kIpv6), 0);
 }
 
 }  // namespace
