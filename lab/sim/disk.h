@@ -1,7 +1,6 @@
 #pragma once
 
 #include "log/archive.h"
-#include "log/unreadable.h"
 
 namespace driftway::sim {
 
@@ -10,7 +9,7 @@ class Disk final : public Store {
  public:
   std::optional<Bytes> get(const Key& key) const override {
     if (reads_until_a_failure > 0) {
-      if (--reads_until_a_failure == 0) throw Unreadable("the disk failed a read");
+      if (--reads_until_a_failure == 0) throw Error("the disk failed a read");
     }
     const auto found = values_.find(key);
     return found == values_.end() ? std::nullopt : std::optional(*found->second);

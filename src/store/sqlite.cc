@@ -103,7 +103,7 @@ void Connection::check(int result) const {
   const char* message = sqlite3_errmsg(handle());
   const int detail = sqlite3_extended_errcode(handle());
   // SQLite calls a failed read corruption. A bad sector gives one, but so does a disk that has only gone away.
-  if (detail == SQLITE_IOERR_CORRUPTFS ||
+  if (detail == SQLITE_IOERR_CORRUPTFS || detail == SQLITE_IOERR_READ ||
       (result == SQLITE_CORRUPT && (system_error == EIO || system_error == ENXIO))) {
     throw Unreadable("cannot read {}: {}. Check the disk, and start the node again as usual", file_.string(),
                      std::generic_category().message(system_error));

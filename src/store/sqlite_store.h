@@ -5,15 +5,9 @@
 #include <memory>
 
 #include "log/archive.h"
-#include "log/unreadable.h"
+#include "log/store_errors.h"
 
 namespace driftway {
-
-// What is on the disk is not what was written.
-class Damaged : public Error {
- public:
-  using Error::Error;
-};
 
 // Only the bytes of one value are wrong. The file's structure is sound, so a commit can replace it.
 class RottenValue : public Damaged {

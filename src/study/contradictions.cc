@@ -61,7 +61,6 @@ std::vector<Pair> contradictions_among(std::vector<Pair> pairs, std::span<const 
   const auto ping_in = [&](std::uint32_t entry) {
     return PlacedPing{roster.claims[schedule.partners[entry].value].position, heard[entry].time()};
   };
-  const auto ping_of = [&](Pair pair) { return ping_in(entry_of(schedule, {pair.b}, {pair.a}).value()); };
   const auto pings_to = [&](std::uint32_t host) {
     std::vector<PlacedPing> pings;
     for (std::uint32_t entry = schedule.first[host]; entry < schedule.first[host + 1]; ++entry) {
@@ -70,21 +69,20 @@ std::vector<Pair> contradictions_among(std::vector<Pair> pairs, std::span<const 
     return pings;
   };
   std::vector<std::size_t> accusers(findings.size());
-  std::vector<std::size_t> verified_accused(findings.size());
-  for (const Pair pair : pairs) {
-    ++accusers[pair.b];
-    if (is_verified(pair.b) && (pair.a < first_trusted || conflicts_of(ping_of(pair), pings_to(pair.b)) > 0))
-      ++verified_accused[pair.a];
-  }
+  for (const Pair pair : pairs) ++accusers[pair.b];
   const auto is_outvoted = [&](Pair pair) {
     const std::vector<PlacedPing> pings = pings_to(pair.b);
-    const PlacedPing accuser = ping_of(pair);
+    const PlacedPing accuser = ping_in(entry_of(schedule, {pair.b}, {pair.a}).value());
     if (accusers[pair.b] > most_misplaced(pings.size()) ||
         has_its_town_behind_it(accuser, pings, roster.claims[pair.b].position))
       return false;
     return accusers[pair.b] <= pings.size() / kWitnessesForEachAccuser ||
            conflicts_of(accuser, pings) > accusers[pair.b];
   };
+  std::vector<std::size_t> verified_accused(findings.size());
+  for (const Pair pair : pairs) {
+    if (is_verified(pair.b) && (pair.a < first_trusted || is_outvoted(pair))) ++verified_accused[pair.a];
+  }
   std::erase_if(pairs, [&](Pair pair) {
     return !counts(pair.a) || verified_accused[pair.a] >= accusers[pair.b] ||
            findings[pair.b].status == Status::kRejected || is_outvoted(pair);

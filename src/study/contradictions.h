@@ -3,8 +3,8 @@
 // The rule rejects a claim only on the word of witnesses that a beacon drew, and such a study has none. So any witness
 // counts here. But a pair that beats light shows only that one of its ends is misplaced, and real lists of probes have
 // a few that are. A witness is therefore passed over if it beats light with as many verified hosts as accuse the claim.
-// Small lies are verified too, so against a trusted witness a host counts only if another's time to it conflicts.
-// Also passed over is one of a few accusers whose time cannot be true beside those of more witnesses than accuse.
+// So is one that is *outvoted*: one of a few accusers, whose time cannot be true beside those of more witnesses than
+// accuse. Small lies are verified too, so a host counts against a trusted witness only where that one is outvoted.
 #pragma once
 
 #include "study/files.h"

@@ -644,6 +644,16 @@ TEST_F(StoreTest, AFailedReadIsNotCalledDamage) {
               ::testing::AllOf(HasSubstr("cannot read"), Not(HasSubstr("damaged")), Not(HasSubstr("--recover"))));
 }
 
+TEST_F(StoreTest, AReadThatFailsForAnyReasonIsUnreadable) {
+  const auto archive = open_archive(folder);
+  replace_call(
+      "pread64", +[](int, void*, size_t, off64_t) -> ssize_t {
+        errno = EUCLEAN;
+        return -1;
+      });
+  EXPECT_THROW(archive->get(kFirst), Unreadable);
+}
+
 TEST_F(StoreTest, OpensWithABadSectorInTheUnusedEndOfItsLog) {
   put(*open_store(folder), kSecond, Bytes{2});
   fs::resize_file(folder / "log.sqlite-wal", 4 << 20);

@@ -174,6 +174,9 @@ class Atlas(unittest.TestCase):
         for liars in (1, 6):
             files = self.trusted_files({f"liar{n}": TOWNS[2] for n in range(liars)}, TOWNS[0])
             self.assertEqual([row["status"] for row in self.judge(**files)], liars * ["rejected"])
+        files["trusted"] = files["trusted"].replace(b"p1-0,NL,52.2,5.2", b"p1-0,SE,59.3,18.1")
+        self.assertIn(b"SE", files["trusted"])
+        self.assertEqual([row["status"] for row in self.judge(**files)], 6 * ["rejected"], "one probe is misplaced")
 
     def test_claims_that_are_all_false_are_rejected_and_times_in_seconds_are_still_refused(self):
         files = self.trusted_files({f"vpn{n}": TOWNS[7 + n % 3] for n in range(20)}, TOWNS[0], probes_in_a_town=2)

@@ -1,7 +1,7 @@
 #include "protocol/epoch/table_flood.h"
 
 #include "client/bundle.h"
-#include "log/unreadable.h"
+#include "log/store_errors.h"
 
 namespace driftway {
 namespace {
@@ -29,9 +29,9 @@ TableFlood::TableFlood(LocalState& local, Outbox& outbox, Peers& peers)
     if (!file || local_.head.last_complete >= file->seal.statement.epoch) return;
     const Update from = file->oldest_base ? stored_table(local_.archive, *file->oldest_base) : nullptr;
     local_.table = std::make_shared<const client::SealedTable>(file->seal, client::update_by(from.get(), *file));
-  } catch (const Unreadable&) {  // The table may be there, and have been served. An older one must not follow it.
-    throw;
-  } catch (const Error&) {  // The store is damaged. Judging gives the table back.
+  } catch (const Damaged&) {  // Judging gives the table back. After any other failure it may be there, and was served.
+    local_.table.reset();
+  } catch (const Invalid&) {
     local_.table.reset();
   }
 }
