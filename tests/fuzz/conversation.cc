@@ -13,6 +13,7 @@ constexpr std::size_t kMostMoves = 150;
 constexpr std::size_t kMostLines = 8;
 constexpr std::size_t kMostHeldBytes = 16 << 20;  // By a node of a network of six relays.
 constexpr std::uint64_t kFirstLine = 1 << 20;     // After the history's links.
+constexpr std::uint8_t kClaimsTheBlock = 64;
 constexpr Milliseconds kBetweenMoves{4};
 constexpr std::array kWaits{Milliseconds{20},  Milliseconds{20},  Milliseconds{60},   Milliseconds{60},
                             Milliseconds{310}, Milliseconds{310}, Milliseconds{1100}, Milliseconds{4500}};
@@ -127,7 +128,7 @@ class Conversation {
       case Verb::kOpen:
         return open(move);
       case Verb::kClose:
-        return close(line_of(move), move.choice % 4 == 0);
+        return close(line_of(move), move.choice % 2 == 0);
       case Verb::kProgress:
         return say(move, progress(move.choice));
       case Verb::kAnswer:
@@ -147,7 +148,7 @@ class Conversation {
       case Verb::kItem:
         return say(move, script_->item(move.choice));
       case Verb::kOfTheBlock:
-        return say(move, script_->unasked(kKindsOfABlock[move.choice % kKindsOfABlock.size()], move.choice / 8));
+        return talk_of_the_block(move);
       case Verb::kWait:
         return wait(kWaits[move.choice % kWaits.size()]);
       case Verb::kHonestPeers:
@@ -252,7 +253,7 @@ class Conversation {
                       .stage = static_cast<Stage>(choice / 8 % 4),
                       .member = true,
                       .overlay = (choice & 32) != 0};
-    if ((choice & 64) != 0) progress.blocks = {script_->block()};
+    if ((choice & kClaimsTheBlock) != 0) progress.blocks = {script_->block()};
     return progress;
   }
 
@@ -282,6 +283,15 @@ class Conversation {
     handshake.emplace_back(progress(move.choice));
     for (std::size_t at = 0; at < handshake.size(); ++at)
       say(link, handshake[at], move.twist / 4 % 8 == at ? move : Move{});
+  }
+
+  // About half of the kinds, in any order, since what one leaves behind may matter only beside another.
+  void talk_of_the_block(const Move& move) {
+    std::vector<Message> talk{progress(move.choice & kClaimsTheBlock), Unavailable{script_->context().epoch()}};
+    for (const std::size_t kind : kKindsOfABlock) talk.push_back(script_->unasked(kind, move.choice));
+    move.random().shuffle(talk);
+    say(move, talk.front());
+    for (std::size_t at = 1; at < talk.size() / 2; ++at) say(Move{}, talk[at]);
   }
 
   // As a leader does, who also says that it holds the block, and stays to answer for a while.
