@@ -54,10 +54,11 @@ void StateSync::on_handovers(LinkId link, const Handovers& reply) {
   Term term{network_->id, genesis.term_epochs, before, committees_.at(before)};
   for (const Handover& handover : reply.handovers) {
     const Epoch next = handover.seal.statement.epoch + 1;
-    if (next < before &&
+    if (next < before && next != base_stored_ &&
         next == committees_.begin()->first + genesis.term_epochs) {  // A restart's base. An orphan may follow.
       handover.check(network_->id, committees_.begin()->second);
       store(handover);
+      base_stored_ = next;
     }
     if (!term.ends_with(handover)) continue;
     term.hand_over(handover);

@@ -33,6 +33,7 @@ class StateSync {
   // By their terms' starts: the last that was reached, and the one before. Anybody can show the newest handover before
   // its term has sealed an epoch, and honest peers then have only the earlier term's to offer.
   std::map<Epoch, CommitteeKeys> committees_;
+  std::optional<Epoch> base_stored_;  // The end of a term whose handover a restart has made needless to follow.
   bool has_target_ = false;  // In this attempt.
   StateDownload state_{outbox_, request_};
   std::optional<SteadyTime> proven_at_;  // For the first time.

@@ -73,6 +73,18 @@ class StateSyncTest : public ::testing::Test {
   StateSync sync{outbox, peers, *first, {}};
 };
 
+TEST_F(StateSyncTest, TheHandoverOfARestartsBaseIsCheckedAndStoredOnceHoweverOftenItComes) {
+  StateSync restarted(outbox, peers, *first, {}, {{Epoch{0}, first->keys}, {kOpen, chain.context->keys}});
+  peers.on_opened({{1}, description_of(1).peer_endpoint(kIpv4)});
+  peers.on_message({1}, Hello{.network = chain.network->id});
+  peers.on_message({1}, Progress{kOpen});
+  restarted.advance();
+  const Handovers copies{std::vector(10, handovers({0}, {2}).handovers.at(0))};
+  restarted.on_message({1}, copies);
+  restarted.on_message({1}, copies);
+  EXPECT_EQ(outbox.end().writes.size(), 2);  // Its seal and its committee.
+}
+
 TEST_F(StateSyncTest, AFalsePageSpoilsOnlyItsSendersState) {
   talk_to({1}, [this](const Message& request) -> std::optional<Message> {
     const auto* get = std::get_if<GetState>(&request);
