@@ -55,5 +55,7 @@ A side without a quorum seals nothing, so nothing lapses there. A restart skips 
 ## What it costs
 
 - A censor who cuts off a further 0.25% of the honest each day, for a year, and is never noticed, gets a third of the pool. Under version 5 the log stalled instead, unless maintainers unlisted those relays, as they were advised to.
+- A model that wrote none of this found a cost that we had missed. Seats may be drawn from three quarters of the regulars, so lapses add to a second outage. With 22% of the honest cut off for good, three more hours of outage at a draw gave the colluders 22% of the pool on day 70 and 24% on day 88, where version 5 gives 19.5%. At 25%, one draw in a thousand is captured.
+  Topping the pool up by the lately lapsed would end that. But the state cannot tell them from the replaced, so every network with churn would seat its absent. That is not built.
 - A network in decline carries the dead of its last 50 days.
 - A decline of 0.5% a day or more, or a sudden loss of over a fifth, still needs the maintainers.

@@ -213,6 +213,10 @@ class Cursor final : public CsvRow {
     Header later{.names = names_in(records_.cells()), .preferred_prefix = header_.preferred_prefix};
     if (!std::ranges::all_of(wanted_.required, [&](std::string_view column) { return later.has(column); }))
       return false;
+    const auto is_repeated = [&](const Column& column) {
+      return std::ranges::count_if(later.names, later.naming(column.name)) > 1;
+    };
+    if (std::ranges::any_of(columns_, is_repeated)) return false;  // It is a bad row, which costs no other.
     // One name proves little: beside a column `id`, a column of countries may have Indonesia's code.
     if (const std::size_t place = columns_.front().place;
         wanted_.required.size() == 1 && later.place_of(wanted_.required.front()) != place &&

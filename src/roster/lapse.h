@@ -7,8 +7,9 @@
 //   turnout  Four fifths of the regulars have reported in the last day.
 //   rate     The beacon allows it, which it does for 0.6% of the places a day.
 //
-// Safety. By the turnout, an outage of over a fifth of the regulars takes no place away, however long it lasts. A
-// smaller one takes only its own, so 15% become under 19%.
+// Safety. By the turnout, no place lapses while those who are heard fill under four fifths of them. So one outage,
+// however long, leaves colluders who were 15% under 19% of the regulars. Seats may be drawn from three quarters of
+// those, so a second outage on top of it leaves them up to 25% of that draw, where version 5 has 20%.
 // More takes outages that each add to the last and never end. By the silence and the rate, 15% then stay under 20% for
 // three months. A relay stays qualified, so its first report after the outage restores its place.
 //

@@ -137,6 +137,13 @@ TEST(CsvRecords, SplitsPlainLinesAsLibcsvDoes) {
   }));
 }
 
+TEST(CsvReader, TakesAHeaderThatRepeatsAColumnForARowAndReadsOn) {
+  std::vector<std::string> keys;
+  parse_csv("id,key,note\na,1\nid,key,id\nb,2\n", "requests.csv", {{"id", "key"}},
+            [&](CsvRow& row) { keys.emplace_back(row.text("key")); });
+  EXPECT_THAT(keys, ElementsAre("1", "key", "2"));
+}
+
 TEST(CsvReader, ReadsEachOfSeveralJoinedFilesByItsOwnHeader) {
   const Rows expected{{"a", {{'D', 'E'}, {501, 87}}}, {"b", {{'I', 'S'}, {641, -219}}}};
   const std::string narrow = "id,country,lat,lon\na,DE,50.1,8.7\n";
