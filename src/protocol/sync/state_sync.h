@@ -34,7 +34,7 @@ class StateSync {
   // its term has sealed an epoch, and honest peers then have only the earlier term's to offer.
   std::map<Epoch, CommitteeKeys> committees_;
   std::optional<Epoch> base_stored_;  // The end of a term whose handover a restart has made needless to follow.
-  bool has_target_ = false;  // In this attempt.
+  bool has_target_ = false;           // In this attempt.
   StateDownload state_{outbox_, request_};
   std::optional<SteadyTime> proven_at_;  // For the first time.
   bool opening_ = false;
