@@ -40,16 +40,36 @@ export function setText(element: Element, text: string): void {
   if (element.textContent !== text) element.textContent = text;
 }
 
+/** Where a link leads, in whichever epoch. */
+const subjectOf = (link: Element): string => (link.getAttribute("href") ?? "").replace(/[?&](epoch|network)=\w+/g, "");
+
+/** Rows share words such as "Changes", so a link goes by where it leads. */
+function successorOfLink(link: Element, links: HTMLElement[]): HTMLElement | undefined {
+  const hasSameText = (each: Element): boolean => each.textContent === link.textContent;
+  const toSamePlace = links.filter((each) => each.getAttribute("href") === link.getAttribute("href"));
+  return (
+    toSamePlace.find(hasSameText) ??
+    toSamePlace.at(0) ??
+    links.find((each) => hasSameText(each) && subjectOf(each) === subjectOf(link)) ??
+    (links.length === 1 && !link.closest("tr") ? links[0] : undefined)
+  );
+}
+
+function successorOfControl(control: Element, alike: HTMLElement[]): HTMLElement | undefined {
+  const wording = (element: Element): string => (element.textContent ?? "").replace(/[\d,]+|s\b/g, ""); // Less its counts.
+  return (
+    alike.find((each) => each.textContent === control.textContent) ??
+    alike.find((each) => alike.length === 1 || wording(each) === wording(control))
+  );
+}
+
 /** Notes which link or button has the focus. The result gives it back, to its namesake if it was made anew. */
 export function noteFocus(within: HTMLElement): (successor?: HTMLElement) => void {
   const focused = document.activeElement;
   if (!(focused instanceof HTMLElement) || !within.contains(focused)) return () => undefined;
-  const wording = (element: Element): string => (element.textContent ?? "").replace(/[\d,]+|s\b/g, ""); // Less its counts.
   return (successor = within) => {
     const alike = [...successor.querySelectorAll<HTMLElement>(focused.tagName)];
-    const namesake =
-      alike.find((each) => each.textContent === focused.textContent) ??
-      alike.find((each) => alike.length === 1 || (focused.tagName !== "A" && wording(each) === wording(focused)));
+    const namesake = (focused.tagName === "A" ? successorOfLink : successorOfControl)(focused, alike);
     (focused.isConnected ? focused : (namesake ?? successor)).focus({ preventScroll: true });
   };
 }

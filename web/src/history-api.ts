@@ -14,7 +14,8 @@ export interface PeriodSheet<Row> extends Sheet<Row> {
   epochs_missing: number;
 }
 
-export type Blank = "not-enrolled" | "incomplete" | "not-kept" | "skipped";
+/** "not-sealed" is the page's own word, for some that the node calls "not-kept". */
+export type Blank = "not-enrolled" | "incomplete" | "not-kept" | "not-sealed" | "skipped";
 
 /** With a blank status, every other field is null. */
 export interface Mark {

@@ -10,6 +10,7 @@ const BLANKS: Record<Blank, string> = {
   "not-enrolled": "not enrolled",
   incomplete: "no verdict",
   "not-kept": "not kept here",
+  "not-sealed": "not sealed here yet",
   skipped: "skipped by a restart",
 };
 
@@ -33,9 +34,10 @@ export function claimText({ claimed_country, claimed_lat, claimed_lon }: Mark): 
   return `${countryName(claimed_country)}, ${coordinates({ lat: claimed_lat ?? 0, lon: claimed_lon ?? 0 })}`;
 }
 
-export function periodText({ first_epoch, last_epoch, epochs_missing }: PeriodSheet<unknown>): string {
+export function periodText({ first_epoch, last_epoch, epochs_missing, behind }: PeriodSheet<unknown>): string {
   if (first_epoch > last_epoch) return "No epoch closed in that period.";
-  const lack = ` This node cannot answer for ${counted(epochs_missing, "epoch")} of those. An archive node may.`;
+  const advice = behind ? "" : " An archive node may."; // Otherwise `lagNotice` has it.
+  const lack = ` This node cannot answer for ${counted(epochs_missing, "epoch")} of those.${advice}`;
   return `Epoch ${first_epoch} to ${last_epoch}.${epochs_missing === 0 ? "" : lack}`;
 }
 

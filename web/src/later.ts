@@ -8,6 +8,7 @@ import { redraw } from "./redraw";
 const LOOKS_AFTER = new Set([0, 1, 2, 4, 8, 16, 32, 64]);
 
 const listeners = new WeakMap<Element, (hasNews: boolean) => void>();
+const loaders = new WeakMap<Element, () => Promise<void>>();
 let lastNews = "";
 
 /** Call it after each poll of the node. */
@@ -18,6 +19,11 @@ export function refreshLater(progress: Progress): void {
     listeners.get(place)?.(place.dataset.news !== lastNews);
     place.dataset.news = lastNews;
   }
+}
+
+/** For a part whose question has moved on to another epoch. The old answer stays until the new one has come. */
+export function askAgain(place: HTMLElement): void {
+  void loaders.get(place)?.();
 }
 
 /** `isFinal` is for a question about one sealed epoch, whose answer cannot change and may be dear to the node. */
@@ -32,17 +38,21 @@ export function later<Answer>(
   let drawn = "";
   let again: "never" | "after news" | "at once" = "never";
   let polls = 0;
+  let turn = 0;
 
   async function load(): Promise<void> {
     again = "never";
+    const own = ++turn;
     try {
       const answer = await ask();
+      if (own !== turn) return;
       const text = JSON.stringify(answer);
       if (text !== drawn) redraw(parts, draw(answer));
       drawn = text;
       again = isFinal ? "never" : "after news";
       setText(trouble, "");
     } catch (error) {
+      if (own !== turn) return;
       again = error instanceof BadLink ? "never" : error instanceof Missing ? "after news" : "at once";
       if (drawn === "") parts.replaceChildren();
       const cause = error instanceof BadLink ? error.ofField : (error as Error).message;
@@ -55,6 +65,7 @@ export function later<Answer>(
     if (hasNews) polls = 0;
     if (again === "at once" || (again === "after news" && LOOKS_AFTER.has(polls++))) void load();
   });
+  loaders.set(place, load);
   void load();
   return place;
 }

@@ -3,7 +3,7 @@ import { AlarmNotice } from "./alarms-view";
 import { STATUSES, type Verdict } from "./api";
 import { isPassedOver } from "./basis";
 import { countsOf } from "./clusters";
-import { button, card, html, noteFocus, setText } from "./dom";
+import { button, card, html, setText } from "./dom";
 import { currentFilter, describePlaces, type Filter, filtered, filterProblems, placesOf } from "./filter";
 import { counted, countryName, utc, whole } from "./format";
 import { amendAddress, amended, pinTo, relayLink } from "./links";
@@ -11,7 +11,7 @@ import { badge } from "./marks";
 import { countryRows, countryTable, relayTable } from "./overview-tables";
 import { Preview } from "./preview";
 import { searched } from "./search";
-import { countryCard } from "./timeline-views";
+import { CountryCard } from "./timeline-views";
 import { WorldMap } from "./world-map";
 
 function headlines(verdict?: Verdict): [string, string] {
@@ -79,6 +79,7 @@ export class Overview {
     return { status, figure, element: button({ class: `tile ${status}` }, toggle, badge(status), figure) };
   });
   private verdict?: Verdict;
+  private countryCard?: CountryCard;
 
   constructor() {
     const tiles = html(
@@ -169,14 +170,9 @@ export class Overview {
   }
 
   private drawTimeline(country: string): void {
-    const wanted = country && this.verdict ? `${country} ${this.verdict.epoch}` : "";
-    if (this.overTime.dataset.shown === wanted) return;
-    const isOfSameCountry = wanted !== "" && this.overTime.dataset.shown?.startsWith(country);
-    this.overTime.style.minHeight = isOfSameCountry ? `${this.overTime.offsetHeight}px` : ""; // Or all below would jump.
-    this.overTime.dataset.shown = wanted;
-    const refocus = noteFocus(this.overTime);
-    this.overTime.replaceChildren(...(wanted ? [countryCard(country, this.verdict!.epoch)] : []));
-    refocus();
+    if (this.verdict && this.countryCard?.country === country) return this.countryCard.endAt(this.verdict.epoch);
+    this.countryCard = this.verdict && country !== "" ? new CountryCard(country, this.verdict.epoch) : undefined;
+    this.overTime.replaceChildren(...(this.countryCard ? [this.countryCard.element] : []));
   }
 
   private linkVerdict(): void {

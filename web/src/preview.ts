@@ -76,7 +76,7 @@ export class Preview {
     lon: numberInput(-180, 180),
     line: numberInput(0, 1000, "0.3"),
     country: html("input", { pattern: "[A-Za-z]{2}", placeholder: "optional", spellcheck: false }),
-    ping: html("input", { placeholder: "ADDRESS=MS, …", spellcheck: false }),
+    ping: html("input", { class: "pings", placeholder: "ADDRESS=MS, …", spellcheck: false }),
   };
   private readonly status = html("p", { class: "quiet", "aria-live": "polite" });
   private readonly answer = html("div");

@@ -1,6 +1,6 @@
 // What the words in the search box mean.
 import { type Relay, STATUSES } from "./api";
-import { isPassedOver } from "./basis";
+import { basisOf, isPassedOver } from "./basis";
 import { countriesLike, countryCalled, plain } from "./countries";
 import { countryName } from "./format";
 
@@ -26,6 +26,7 @@ const termsOf = (relay: Relay): string[] => [
   relay.status,
   relay.reason,
   relay.basis ?? "",
+  basisOf(relay),
   isPassedOver(relay) ? "not offered" : "",
 ];
 

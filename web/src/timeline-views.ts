@@ -3,12 +3,21 @@ import { card, type Child, html } from "./dom";
 import { countryName, whole } from "./format";
 import { type EpochRow, getSheet, type PeriodSheet, type Request, type Stretch } from "./history-api";
 import { claimText, closeOf, gradeOfMark, lagNotice, markCell, periodText, withFiles } from "./history-parts";
-import { later } from "./later";
+import { askAgain, later } from "./later";
 import { addressOf, pinTo } from "./links";
 import { type Column, Table } from "./table";
 import { countsTimeline, relayTimeline, stretchText } from "./timeline";
 
 type Stretches = PeriodSheet<Stretch> & { id: string };
+
+const WITHOUT_VERDICT = ["incomplete", "not-kept", "not-sealed", "skipped"];
+
+/** A node that is behind counts by its clock the epochs that may have come since. In a stall, no node has those. */
+function withUnsealedEnd(sheet: Stretches): Stretches {
+  const last = sheet.rows.at(-1);
+  if (!sheet.behind || last?.status !== "not-kept") return sheet;
+  return { ...sheet, rows: [...sheet.rows.slice(0, -1), { ...last, status: "not-sealed" }] };
+}
 
 function stretchesOf(request: Request, sheet: Stretches): Child[] {
   if (sheet.rows.length === 0) return [withFiles(request, periodText(sheet))];
@@ -17,13 +26,13 @@ function stretchesOf(request: Request, sheet: Stretches): Child[] {
     return gradeOfMark(stretch) ? html("a", { href }, stretchText(stretch)) : stretchText(stretch);
   };
   const others = ({ first_epoch, status }: Stretch): Child => {
-    const hasTwoVerdicts = first_epoch > sheet.first_epoch && !["incomplete", "not-kept", "skipped"].includes(status);
+    const hasTwoVerdicts = first_epoch > sheet.first_epoch && !WITHOUT_VERDICT.includes(status);
     const href = addressOf({ view: "changes", to: String(first_epoch) });
     return hasTwoVerdicts ? html("a", { href, "aria-label": `Changes in epoch ${first_epoch}` }, "Changes") : "";
   };
   const table = new Table<Stretch>(
     [
-      { title: "Epochs", style: "number first", key: (row) => row.first_epoch, cell: evidence },
+      { title: "Epochs", style: "number first wrapped", key: (row) => row.first_epoch, cell: evidence },
       { title: "From", key: (row) => closeOf(row.first_closed_at) },
       { title: "Finding", key: (row) => `${row.status} ${row.reason} ${row.basis}`, cell: markCell },
       { title: "Claim", style: "wide", key: claimText },
@@ -40,7 +49,7 @@ export function relayHistory(query: Record<string, string>): HTMLElement {
   const request: Request = ["history/relay", query];
   return later(
     () => getSheet<Stretches>(request),
-    (sheet) => [...lagNotice(sheet), ...stretchesOf(request, sheet)],
+    (sheet) => [...lagNotice(sheet), ...stretchesOf(request, withUnsealedEnd(sheet))],
   );
 }
 
@@ -93,24 +102,38 @@ export function countsHistory(query: Record<string, string>): HTMLElement {
   return later(() => getSheet<PeriodSheet<EpochRow>>(request), draw);
 }
 
+const COUNTRY_VIEWS = { timeline: "Each epoch", changes: "Its changes", alarms: "Its alarms" };
+
 /** For the overview, while it is narrowed to one country. */
-export function countryCard(country: string, epoch: number): HTMLElement {
-  const to = String(epoch);
-  const link = (view: string, text: string) => html("a", { href: addressOf({ view, country, to }) }, text);
-  return card(
-    `${countryName(country)} over time`,
-    later(
-      () => getSheet<PeriodSheet<EpochRow>>(["history/epochs", { country, to }]),
+export class CountryCard {
+  readonly element: HTMLElement;
+  private readonly counts: HTMLElement;
+  private readonly links = Object.entries(COUNTRY_VIEWS).map(([view, text]) => ({ view, link: html("a", {}, text) }));
+
+  constructor(
+    readonly country: string,
+    private epoch: number,
+  ) {
+    this.counts = later(
+      () => getSheet<PeriodSheet<EpochRow>>(["history/epochs", { country, to: String(this.epoch) }]),
       (sheet) => [countsTimeline(sheet)],
-    ),
-    html(
-      "p",
-      { class: "ways" },
-      link("timeline", "Each epoch"),
-      link("changes", "Its changes"),
-      link("alarms", "Its alarms"),
-    ),
-  );
+    );
+    const ways = html("p", { class: "ways" }, ...this.links.map(({ link }) => link));
+    this.element = card(`${countryName(country)} over time`, this.counts, ways);
+    this.aimLinks();
+  }
+
+  endAt(epoch: number): void {
+    if (epoch === this.epoch) return;
+    this.epoch = epoch;
+    this.aimLinks();
+    askAgain(this.counts);
+  }
+
+  private aimLinks(): void {
+    for (const { view, link } of this.links)
+      link.href = addressOf({ view, country: this.country, to: String(this.epoch) });
+  }
 }
 
 /** For a relay's evidence. */

@@ -41,7 +41,7 @@ export function witnessTable(explanation: Explanation): HTMLElement {
       { title: "Claim", style: "wide", key: ({ country }) => countryName(country) },
       {
         title: "Distance",
-        style: "number",
+        style: explanation.proving ? "number wide" : "number", // A phone has room for this or "Needed".
         key: (row) => row.distance_km,
         cell: (row) => `${whole(row.distance_km)} km`,
       },
@@ -67,7 +67,7 @@ export function witnessTable(explanation: Explanation): HTMLElement {
       explanation.proving
         ? {
             title: "Needed",
-            style: "number wide",
+            style: "number",
             key: (row) => row.needed_ms ?? 0,
             cell: (row) => (row.needed_ms === null ? "–" : `${millis(row.needed_ms)} ms`),
           }

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { browser, drawn, openOverview, PAGE, visit } from "./browser";
 import { testQuestions } from "./questions";
+import { testReading } from "./reading";
 import { testWatching } from "./watching";
 
 const HOSTILE_ID = process.env.HOSTILE_ID ?? assert.fail("HOSTILE_ID must be one relay's id");
@@ -122,4 +123,5 @@ await test("every view fits a phone", () =>
 
 await testWatching();
 await testQuestions();
+await testReading();
 await browser.close();
