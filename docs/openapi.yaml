@@ -879,6 +879,7 @@ components:
           minProperties: 8
         objectors: {type: array, items: {type: string}, description: "If its town's objection kept it unverified, the witnesses who object."}
         history_from: {type: integer, description: The first of the 48 epochs that end with this one.}
+        skipped: {type: array, description: "Only if restarts skipped some of those: the first and last of each run.", items: {type: array, items: {type: integer}}}
         history:
           description: Its findings in those epochs, as far as the node's history has them.
           type: array

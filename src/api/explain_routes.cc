@@ -25,8 +25,15 @@ void add_past(const Call& call, Epoch epoch, Account& account) {
 HttpResponse render(const Call& call, Epoch epoch, const std::string& name) {
   const Statement statement = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement;
   const std::shared_ptr<const EpochAccounts> accounts = statement.complete ? accounts_of(call, epoch) : nullptr;
-  return json_response(explanation_json(call.genesis().audit.model, statement, accounts.get(), name,
-                                        [&](Account& account) { add_past(call, epoch, account); }));
+  Json answer = explanation_json(call.genesis().audit.model, statement, accounts.get(), name,
+                                 [&](Account& account) { add_past(call, epoch, account); });
+  for (const Gaps gaps = call.gaps(); const Gap& gap : gaps.all) {
+    const Epoch first = gap.record.base + 1;
+    const Epoch end = gap.record.first_epoch();
+    if (first < end && history_from(epoch) < end && end <= epoch)
+      answer["skipped"].push_back(Json::array({first, end - 1}));
+  }
+  return json_response(answer);
 }
 
 HttpResponse explanation(const Call& call) {

@@ -221,7 +221,11 @@ class RestartTest(RestartableNetwork):
             promise(from_file == summary, from_file)
         fate = node.get(f"/v1/epochs/{stalled}/reports/0?hash={'0' * 64}")
         promise((fate["state"], fate["skipped_by"]) == ("skipped", first), str(fate))
-        promise("Verified" in run(PROGRAM, "explain", "n1r0", "--node", node.url), "the finding is not explained")
+        explained = run(PROGRAM, "explain", "n1r0", "--node", node.url)
+        promise("Verified" in explained, "the finding is not explained")
+        promise(f"{first - 1}: skipped by a restart" in explained, explained)
+        lacking = attempt(PROGRAM, "export", *log[:-1], stalled, "--out", exported)
+        promise("restart has skipped" in lacking.stderr, lacking.stderr)
         past = run(PROGRAM, "history", "relay", "n1r0", "--node", node.url, "--format", "csv")
         promise(f"\n{stalled},{first - 1},,,,,,skipped," in past and "not-kept" not in past, past)
 

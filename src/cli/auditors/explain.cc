@@ -54,6 +54,23 @@ std::string witness_table(const Json& explanation, bool all) {
   return text;
 }
 
+// For the epochs from `first` to `last`, which the history lacks. No node has a finding for those that were skipped.
+std::string gap_text(const Json& explanation, std::uint32_t first, std::uint32_t last) {
+  const auto not_kept = [](std::uint32_t from, std::uint32_t end) {
+    return from < end ? "  then no finding that this node keeps, until\n" : "";
+  };
+  std::string text;
+  for (const Json& run : explanation.value("skipped", Json::array())) {
+    const auto from = std::max(first, run.at(0).get<std::uint32_t>());
+    const auto to = run.at(1).get<std::uint32_t>();
+    if (to < from || to > last) continue;
+    text += fmt::format("{}  epoch {}{}: skipped by a restart\n", not_kept(first, from), from,
+                        from == to ? "" : fmt::format(" to {}", to));
+    first = to + 1;
+  }
+  return text + not_kept(first, last + 1);
+}
+
 // What is known of the epochs before those that the history lists. A node of an earlier release says less.
 std::string earlier_text(const Json& explanation) {
   const auto first = explanation.at("history").front().at("epoch").get<std::uint32_t>();
@@ -84,7 +101,8 @@ std::string history_text(const Json& explanation) {
     text +=
         fmt::format("  epoch {}{}: {} ({})\n", run->at("epoch").dump(),
                     last == run->at("epoch") ? "" : " to " + last.dump(), words(*run, "status"), words(*run, "reason"));
-    if (end != history.end() && !follows()) text += "  then no finding that this node keeps, until\n";
+    if (end != history.end())
+      text += gap_text(explanation, last.get<std::uint32_t>() + 1, end->at("epoch").get<std::uint32_t>() - 1);
     run = end;
   }
   return text;

@@ -28,11 +28,18 @@ Source open_node(const Egress& egress, const LogOptions& options, const std::sha
   const Epoch epoch =
       named ? *named : checked(remote->last_complete([](const std::string& notice) { tell("{}", notice); }));
   if (remote->get({Table::kOpenings, epoch})) return {std::move(remote), epoch};
-  if (const Gaps gaps = Gaps::of(*remote); gaps.that_skips(epoch) != nullptr && !gaps.may_be_orphan(epoch))
+  const Gaps gaps = Gaps::of(*remote);
+  const bool is_skipped = gaps.that_skips(epoch) != nullptr;
+  if (is_skipped && !gaps.may_be_orphan(epoch))
     throw Error("there is no epoch {}: a restart has skipped that number", epoch.value);
   const Epoch latest = checked(remote->last_complete());
   if (epoch >= latest) return {std::move(remote), epoch};
-  tell("{} does not keep epoch {}: asking the nodes that do", options.node, epoch.value);
+  if (is_skipped) {
+    tell("a restart has skipped epoch {}, so no node has it unless it was sealed as an orphan: asking for one",
+         epoch.value);
+  } else {
+    tell("{} does not keep epoch {}: asking the nodes that do", options.node, epoch.value);
+  }
   return {with_epoch_from_keepers(egress, network, std::move(remote), latest, epoch), epoch};
 }
 
