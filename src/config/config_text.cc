@@ -74,8 +74,9 @@ class Lines {
   void change(const toml::table& table, std::span<const Setting> before, std::span<const Setting> after) {
     for (std::size_t each = 0; each < after.size(); ++each) {
       if (before[each].value == after[each].value) continue;
-      const std::string line = fmt::format("{} = {}\n", after[each].key, after[each].value);
       const toml::node* value = table.get(after[each].key);
+      const std::string line = fmt::format("{} = {}{}", after[each].key, after[each].value,
+                                           value != nullptr ? rest_of_line(value->source().end) : "\n");
       if (value != nullptr) clear(value->source().begin.line, value->source().end.line);
       // A new key goes after one that the table must have.
       lines_.at((value != nullptr ? value : table.get(table.contains("id") ? "id" : "data"))->source().end.line) +=
@@ -93,6 +94,14 @@ class Lines {
   std::string text() const { return fmt::to_string(fmt::join(lines_, "")); }
 
  private:
+  // Such as a comment. Columns count characters, from 1.
+  std::string rest_of_line(const toml::source_position& from) const {
+    const std::string& line = lines_.at(from.line);
+    std::size_t column = 0;
+    const auto is_there = [&](unsigned char byte) { return (byte & 0xC0U) != 0x80U && ++column == from.column; };
+    return {std::ranges::find_if(line, is_there), line.end()};
+  }
+
   void clear(std::size_t first, std::size_t last) {
     for (std::size_t line = first; line <= last; ++line) lines_.at(line).clear();
   }

@@ -86,6 +86,18 @@ class Fleet(OperatorTest):
         self.assertEqual(set(after.splitlines()) - set(before.splitlines()), added)
         self.assertEqual(re.findall("#.*", after), re.findall("#.*", before))
 
+    def test_a_changed_line_keeps_its_comment(self) -> None:
+        self.init("a,r1,")
+        self.edit("nodes/a/node.toml", "lat = 50.1", "lat=50.1  # Büro #2")
+        self.edit("nodes/a/node.toml", 'address = "127.0.0.97"', "address = '127.0.0.97'# Rented.")
+        self.edit("nodes/a/node.toml", '["127.0.0.97:7400"]', '[\n  "127.0.0.97:7400",\n] # Both ways.')
+        table = self.inventory("a,r1,")
+        self.edit("fleet.csv", "127.0.0.97,DE,50.1,8.7", "127.0.0.2,DE,52.5,13.4")
+        run("init", "--dir", self.folder / "nodes", *table)
+        lines = {"lat = 52.5  # Büro #2", "lon = 13.4", 'address = "127.0.0.2"# Rented.'}
+        lines.add('peer_listen = ["127.0.0.2:7400"] # Both ways.')
+        self.assertLessEqual(lines, set((self.folder / "nodes/a/node.toml").read_text().splitlines()))
+
     @unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs the last release")
     def test_a_fleet_of_the_last_release_is_taken_over(self) -> None:
         released = [f"{os.environ['RELEASED_PROGRAMS']}/driftway-audit", "init", "--dir", self.folder / "nodes"]
