@@ -7,13 +7,15 @@ import os
 import re
 import shutil
 import signal
+import socket
+import struct
 import subprocess
 import threading
 import unittest
 
 import fleet_test
 from known_bugs import promise
-from network import PATIENCE_S, PROGRAM, NetworkTest, attempt, need, run, until
+from network import PATIENCE_S, PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until
 
 
 class WatchTest(NetworkTest):
@@ -91,6 +93,23 @@ class WatchTest(NetworkTest):
         tracer = subprocess.Popen(["strace", "-f", *hang, "-p", str(watch.pid)])
         self.addCleanup(tracer.wait)
         self.addCleanup(tracer.kill)
+        promise(until(lambda: "no-verdict" in [each["event"] for each in self.messages()]), "the hook hears nothing")
+
+    def test_a_first_refresh_that_hangs_does_not_silence_it(self):
+        self.machine()
+        self.make_genesis()
+        self.mail, shift = self.folder / "mail", self.folder / "clock"
+        self.mail.touch()
+        shift.write_bytes(bytes(8))
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 8000)))
+        silent.settimeout(PATIENCE_S)
+        options = ["--from", "127.0.0.1:8000", "--timeout", "600", "--hook", f'cat "$DRIFTWAY_FILE" >> {self.mail}']
+        shim = {"LD_PRELOAD": str(PROGRAMS / "libdriftway_clock_shift.so"), "CLOCK_SHIFT_FILE": str(shift)}
+        command = [PROGRAM, "watch", "n1r0", "--checkpoint", self.genesis, *options]
+        self.addCleanup(subprocess.Popen(command, env=os.environ | shim).kill)
+        self.enterContext(silent.accept()[0])
+        with shift.open("r+b") as file:
+            file.write(struct.pack("q", 20 * 60 * 10**9))
         promise(until(lambda: "no-verdict" in [each["event"] for each in self.messages()]), "the hook hears nothing")
 
     def test_a_pause_of_its_own_raises_no_alarm(self):

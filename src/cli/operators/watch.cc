@@ -18,6 +18,7 @@ constexpr Milliseconds kBetweenLooksOfWatch{200};
 constexpr Milliseconds kBetweenLooksAtCouriers{2};
 constexpr Seconds kLongestDelivery{65};  // A hook is ended after a minute. A webhook has --timeout more.
 constexpr Seconds kLongestWaitForRefresh{40};
+constexpr std::chrono::minutes kUsualStart{15};  // The first refresh may have many handovers to download.
 
 struct WatchOptions {
   std::vector<std::string> relays;
@@ -90,7 +91,8 @@ class WatchRun {
   // process, the refresh needs its chance first.
   bool is_look_overdue() {
     const SteadyTime now = clock_.now().steady;
-    if (!shown_ || !watcher_.has_gone_stale(by_steady_clock())) {
+    const bool is_starting = !shown_ && this->now() < last_news_at_.wall + kUsualStart;
+    if (is_starting || !watcher_.has_gone_stale(by_steady_clock())) {
       found_stale_at_.reset();
     } else if (!found_stale_at_) {
       found_stale_at_ = now;
