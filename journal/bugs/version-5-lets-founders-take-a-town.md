@@ -6,4 +6,5 @@ Status: open
 - **Cause.** Founders on a far host prove each other. The proof lets a crowd do that while its town has under about five dissenters, or while its friends in empty places around clear or place it. Only the fitted part can then refuse it.
 - **Tried.** Training on duels in lone towns, with liars who have no flaw. The dissent of a few honest witnesses gives the same reports as that of a few liars, so a rule can only refuse both, and a fit does that unevenly.
 - **In the arena.** `ringed-hub` accepts 92% on seed 9900000, as version 4 does, and `small` 45% on seed 9900001. In `waiting` on seed 3300000, fits close to the shipped one refuse the flood at first, and let it in once the town's honest have gone.
-- **Tests.** `tests/attacks/version5/known_bugs_test.cc` lists them under this name.
+- **Version 6** [lets one plausible dissenter outweigh 30 to 90 keys](../rule-6.md), in a town of up to 170. A larger flood, or one with escorts, is as before.
+- **Tests.** `tests/attacks/version6/known_bugs_test.cc` lists them under this name.

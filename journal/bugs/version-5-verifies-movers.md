@@ -5,4 +5,6 @@ Status: open
 - **Found by** playing [the scenarios of version 4](../rule-5-scenarios.md) against version 5.
 - **Cause.** A mover had a real machine at its claim, so the proof does not bound it, and movers go on proving each other. The fitted part must see the move in the past of a few pairs.
 - **Tried.** Training on movers of every size of crowd, with rehearsals and feigned faults.
-- **Tests.** `tests/attacks/version5/known_bugs_test.cc` lists them under this name.
+- **Version 6** [holds a relay to the witnesses who once found it quick](../rule-6.md), which `ThinTowns` shows. Movers still pass where they meet under three of the honest and too few leave to seat a juror, or where the town had no honest witness.
+  Those whom version 4 refused, and whom escorts proved again under version 5, have no such past left. Nothing was tried for them.
+- **Tests.** `tests/attacks/version6/known_bugs_test.cc` lists them under this name.

@@ -9,7 +9,7 @@
 
 namespace driftway::rule6 {
 
-// Each relay keeps all its standing.
+// Each relay keeps all its standing. stranded.h gives back what the switch to version 5 took.
 std::vector<Subject> inherited(std::span<const rule5::Subject> roster);
 
 }  // namespace driftway::rule6

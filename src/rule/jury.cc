@@ -51,7 +51,8 @@ class Jury {
     words_ = map_indices(evidence.size(), [&](std::uint32_t relay) { return word_on(relay); });
     for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
       if (words_[relay] == Word::kNone || footings[relay].estranged || !evidence.record(relay).anchor) continue;
-      towns_[evidence.town_of(relay)].refused_lead += words_[relay] == Word::kAgainst && !is_placed(relay) ? 3 : -1;
+      Town& town = towns_[evidence.town_of(relay)];
+      town.refused_lead += words_[relay] == Word::kAgainst && !is_placed(relay, town.best_juror) ? 3 : -1;
     }
   }
 
@@ -61,14 +62,17 @@ class Jury {
 
   // In a thin town many relays meet no juror, so all share the fate of a quarter. Silence ends no challenge.
   Challenge challenge_to(std::uint32_t relay) const {
-    if (evidence_.bar(relay) || is_placed(relay)) return Challenge::kNone;
-    if (has_lost_witnesses(relay)) return Challenge::kLostWitnesses;
+    if (evidence_.bar(relay)) return Challenge::kNone;
     const Town& town = this->town(relay);
+    const bool is_disowned = disowned_[relay] != 0 && !is_placed(relay, town.bearing);
+    const Challenge by_elders = is_disowned ? Challenge::kElders : Challenge::kNone;
+    if (is_placed(relay, town.best_juror)) return by_elders;
+    if (has_lost_witnesses(relay)) return Challenge::kLostWitnesses;
     const bool is_unheard = town.sits && words_[relay] == Word::kNone;
     if (words_[relay] == Word::kAgainst || (town.is_thin() && town.refused_lead > 0) ||
         (is_unheard && evidence_.record(relay).is_challenged))
       return Challenge::kJurors;
-    return disowned_[relay] != 0 ? Challenge::kElders : Challenge::kNone;
+    return by_elders;
   }
 
  private:
@@ -98,10 +102,10 @@ class Jury {
     }
   }
 
-  // Other towns rule out every far place nearly as well as they usually do, and half as well as for any juror.
-  bool is_placed(std::uint32_t relay) const {
+  // Other towns rule out every far place nearly as well as they usually do, and half as well as for its `rival`.
+  bool is_placed(std::uint32_t relay, int rival) const {
     const int bearing = footings_[relay].own_bearing;
-    return bearing >= kSureBearing || (bearing >= kPlacingBearing && 2 * bearing >= town(relay).best_juror &&
+    return bearing >= kSureBearing || (bearing >= kPlacingBearing && 2 * bearing >= rival &&
                                        4 * bearing >= 3 * evidence_.record(relay).usual_bearing);
   }
 
@@ -146,7 +150,7 @@ class Jury {
       return Seat::kBereft;
     // A dissenter has no past to show, so it sits only where other towns place the main party little better than it.
     const Town& town = this->town(relay);
-    const bool is_outplaced = 3 * town.placed >= town.main_party ||
+    const bool is_outplaced = (3 * town.placed >= town.main_party && footing.own_bearing < 2 * town.bearing) ||
                               (town.bearing >= kSoundBearing && 5 * footing.own_bearing < 2 * town.bearing);
     if (footing.dissents && footing.gap >= kLeastGap && footing.quick_percent <= kMostQuickPercent && !is_outplaced)
       return Seat::kDissenting;

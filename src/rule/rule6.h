@@ -6,6 +6,7 @@
 //   dissent.h   who is at odds with its town; bearings.h is what other towns say of that
 //   jury.h      whom no number of keys outvotes; losses.h and elders.h are what it goes by
 //   proof.h     the proof by timing, which admits
+//   stranded.h  which anchors it gives back
 //   network.h   the fitted part, which may only refuse; inputs.h is what it sees
 //   hearing.h   the two together; families.h is which addresses they vouch for
 //   findings.h  the verdict's fields

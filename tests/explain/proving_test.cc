@@ -174,6 +174,27 @@ TEST_F(ProvingTest, ARelayWhoseProversAreNotBelievedIsNotBlamed) {
   EXPECT_THAT(seen.summary(0), ContainsRegex("whom the fitted part does not believe: \"r[0-9]+\" at 0 km"));
 }
 
+TEST_F(ProvingTest, ASlowRelayWithNoBelievedWitnessIsToldThatAndNotToBeQuicker) {
+  for (std::uint32_t relay = 0; relay < 30; ++relay) toy.subjects[relay].standing.repute.trusted = false;
+  toy.play();
+  const std::uint32_t slow = add_slow(Milliseconds{25});
+  const Explained seen = next();
+  ASSERT_EQ(seen.account(slow).finding.reason, Reason::kTooFewWitnesses);
+  EXPECT_THAT(seen.summary(slow), HasSubstr("no believed witness"));
+  EXPECT_THAT(seen.advice(slow), Not(HasSubstr("too slow")));
+}
+
+TEST_F(ProvingTest, AMoverIsToldThatItHasLostItsWitnesses) {
+  toy.play();
+  toy.tamper = [](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    return std::min(from, to) == 0 && std::max(from, to) < 15 ? RoundTrip::of(Milliseconds{40}) : time;
+  };
+  const Explained seen = next();
+  EXPECT_EQ(seen.account(0).finding.reason, Reason::kContested);
+  EXPECT_THAT(seen.summary(0), HasSubstr("who once found it quick"));
+  EXPECT_EQ(seen.json(0)["proving"]["step"], "lost-witnesses");
+}
+
 TEST_F(ProvingTest, OnlyLightShowsThatARelayIsFarAndTheFittedPartMerelyThinksSo) {
   const std::uint32_t hasty = toy.add(1, kDallas, {{kFrankfurt.position}})[0];
   const std::uint32_t slow = add_slow(Milliseconds{25});

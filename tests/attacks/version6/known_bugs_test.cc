@@ -34,7 +34,6 @@ const bool kKeepsNewcomersOut = known_bug("version-5-keeps-newcomers-out", {
     {"Newcomers.AreNotKeptOutByACrowdThatIsOffline", 1},
     {"Newcomers.AreNotKeptOutByACrowdThatIsRefused", 1},
     {"Newcomers.AreNotKeptOutByAFewSlanderers", 1},
-    {"Newcomers.AreNotKeptOutForOverADayByACrowdThatArrivesWithThem", 1},
     {"Newcomers.AreVerifiedByTheLastWitnessThoughTheRoutesToOtherPlacesAreBad", 1},
     {"Newcomers.AreVerifiedThoughTheyAreFiftyTimesTheWitnesses", 1},
     {"Newcomers.BecomeTheFirstWitnessesOfATownThatOthersSurround", 1},

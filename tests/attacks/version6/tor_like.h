@@ -83,6 +83,11 @@ class TorLike {
     add(claim, host, dice.between(0.05, 0.3));
     network.machines.back().colludes = true;
   }
+  // By an honest newcomer on the same kind of line.
+  void replace(std::uint32_t relay, Place place) {
+    network.subjects[relay] = {.claim = routes.sites[place].place};
+    hosted_[relay].claim = hosted_[relay].host = place;
+  }
   void move_away(std::uint32_t relay) { hosted_[relay].host = host_for(hosted_[relay].claim); }
 
   // All but the colluders' share.

@@ -136,6 +136,22 @@ TEST(TorLike, SlowReportsFromSmallTownsCostLittle) {
   EXPECT_GE(least_verified, kLeastHonestVerified);
 }
 
+// Nobody attacks. In each epoch an eighth of the relays start anew at a place of the same census, until no founder is
+// left.
+TEST(TorLike, OutlivesItsFounders) {
+  constexpr std::uint32_t kGeneration = 8;
+  TorLike world;
+  const Relays honest = world.add_volunteers();
+  for (std::uint32_t epoch = 0; epoch < 3 * kGeneration; ++epoch) {
+    world.play();
+    for (std::uint32_t relay = epoch % kGeneration; relay < honest.size(); relay += kGeneration)
+      world.replace(relay, world.busy_place());
+  }
+  for (std::uint32_t epoch = 0; epoch < kGeneration; ++epoch) world.play();
+  EXPECT_GE(world.share_verified(honest), 0.85);
+  KNOWN_BUG("turnover-wears-the-verdict-down", world.share_verified(honest) >= kLeastHonestVerified);
+}
+
 // Nobody attacks. Three American towns have two ninths of the relays, and routes take 22 ms for each 1,000 km.
 TEST(TorLike, AnHonestContinentWithFewTownsIsVerified) {
   constexpr std::array<std::pair<Position, std::uint32_t>, 14> kRelaysIn9000 = {{
