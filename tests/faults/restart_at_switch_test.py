@@ -1,4 +1,4 @@
-"""A restart whose base is the last epoch of version 4, so that no sealed state names its electorate."""
+"""A restart whose base is the last epoch of a version. After version 4's, no sealed state names its electorate."""
 
 import signal
 import unittest
@@ -11,13 +11,20 @@ from restart_test import RestartableNetwork, restart_of
 class RestartAtSwitchTest(RestartableNetwork):
     def make_genesis(self, *options, **timing):
         super().make_genesis(*options, **timing)
-        self.start_on_version_4()
+        self.genesis.write_bytes(bytes([self.first_rules + 1]) + self.genesis.read_bytes()[1:])
 
     def test_both_clients_follow_it(self):
+        self.check_clients_follow_a_restart_after(4)
+
+    def test_both_clients_follow_one_after_version_5(self):
+        self.check_clients_follow_a_restart_after(5)
+
+    def check_clients_follow_a_restart_after(self, first_rules):
+        self.first_rules = first_rules
         *survivors, one, other = self.found([1] * 5, "--term-epochs", 3, "--upgrade-notice-epochs", 2)
         checkpoint = self.folder / "checkpoint.bin"
         run(PROGRAM, "checkpoint", "--genesis", self.genesis, "--node", one.url, "--out", checkpoint)
-        starts = need(lambda: (status := one.status())["rules"] == 5 and status["epoch"], "the switch")
+        starts = need(lambda: (status := one.status())["rules"] == first_rules + 1 and status["epoch"], "the switch")
         for node in (one, other):
             node.stop(signal.SIGKILL)
         self.await_stall(survivors)
