@@ -91,9 +91,10 @@ class ProvingTeller : Teller {
             count(was_quick), count(could_prove), claim);
         return advise_on_speed();
       case Step::kTooSlow:
-        say("Unverified: its answers were too slow to prove its claim, {}. None of the {} witnesses who could have "
-            "proved it got one in time.",
-            claim, count(could_prove));
+        say("Unverified: its answers were too slow to prove its claim, {}. {}", claim,
+            count(could_prove) == 1 ? "The one witness who could have proved it got none in time."
+                                    : fmt::format("None of the {} witnesses who could have proved it got one in time.",
+                                                  count(could_prove)));
         return advise_on_speed();
       case Step::kWitnessesInDoubt:
         say("Unverified: the witnesses near its claim, {}, are in doubt themselves, and no other is near enough to "

@@ -112,6 +112,16 @@ TEST_F(ProvingTest, TheTimeThatIsSaidToBeNeededIsJustWhatTheRuleNeeds) {
   }
 }
 
+TEST_F(ProvingTest, ALoneWitnessIsSpokenOfInTheSingular) {
+  const std::uint32_t slow = add_slow(Milliseconds{25});
+  Account account = next().account(slow);
+  const auto could_prove = [](const Testimony& each) {
+    return each.ballot.needed && each.heard.asked() && each.believed;
+  };
+  account.testimonies = {*std::ranges::find_if(account.testimonies, could_prove)};
+  EXPECT_THAT(words_for(account).summary.front(), HasSubstr("The one witness who could have proved it got none"));
+}
+
 TEST_F(ProvingTest, ASlowLineIsToldItsWitnessesTheirTimesAndThatItsOwnEndIsSlow) {
   const std::uint32_t slow = add_slow(Milliseconds{25});
   const Explained seen = next();

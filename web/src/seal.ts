@@ -71,6 +71,7 @@ export class SealNotice {
   private readonly outcomes = new WeakMap<Shown, Outcome>();
   private shown?: Shown;
   private drawn = "";
+  private meaning = { isOpen: false, hasFocus: false }; // As the reader left it. It is gone during each check.
 
   /** Call it in the same step as each change of what is on the screen. */
   follow(shown?: Shown): void {
@@ -83,8 +84,20 @@ export class SealNotice {
     const parts = outcome ? wording(shown, outcome) : [];
     const text = html("div", {}, ...parts).textContent ?? "";
     this.element.dataset.outcome = outcome?.kind ?? ""; // The style sheet hides what is refuted.
-    if (text !== this.drawn) this.element.replaceChildren(...parts);
+    if (text !== this.drawn) this.draw(parts);
     this.drawn = text;
+  }
+
+  private draw(parts: (Node | string)[]): void {
+    const old = this.element.querySelector("details");
+    if (old) this.meaning = { isOpen: old.open, hasFocus: old.contains(document.activeElement) };
+    this.element.replaceChildren(...parts);
+    const made = this.element.querySelector("details");
+    if (!made) return;
+    made.open = this.meaning.isOpen;
+    if (this.meaning.hasFocus && document.activeElement === document.body) {
+      made.querySelector("summary")!.focus({ preventScroll: true });
+    }
   }
 
   private async settle(shown: Shown): Promise<void> {

@@ -140,6 +140,15 @@ async function testChecker(): Promise<void> {
     await isRefused(at(/genesis$/, renamed), OVERVIEW, /another network's/);
   });
 
+  await test("what that proves stays open when another verdict comes", () =>
+    through(truth, OVERVIEW, async (_, page) => {
+      await page.getByText("What that proves").click();
+      await page.getByRole("heading", { name: "4 of 5 relays verified" }).waitFor();
+      await page.goto(`${MIRROR}#/?epoch=1`);
+      await seal(page).getByText("For epoch 1,").waitFor();
+      assert.match(await seal(page).innerText(), /Compare that id/);
+    }));
+
   await test("a proof that is withheld checks nothing", async () => {
     for (const file of [/\/seal$/, /\/bundle$/, /handovers/, /genesis$/, /checker.js$/]) {
       const withheld = at(file, () => undefined);
