@@ -49,6 +49,7 @@ class Errands::Hedging {
   }
 
   std::optional<SteadyTime> next() {
+    let_download_end();
     if (is_done_ || has_given_up_ || (queue_.empty() && attempts_.empty()) || is_out_of_time()) return std::nullopt;
     until_ = std::min(deadline(), !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
                                   : may_thin_last() ? std::min(hedge_at_, give_up_at())
@@ -58,6 +59,7 @@ class Errands::Hedging {
 
   void resume(std::optional<Reply> reply) {
     if (reply) return take(std::move(*reply));
+    let_download_end();
     has_given_up_ = is_out_of_time() || (queue_.empty() && until_ == give_up_at());
     if (has_given_up_) return;
     if (queue_.empty()) {
@@ -86,12 +88,29 @@ class Errands::Hedging {
     std::size_t progress_last_seen = 0;
     bool was_set_aside = false;
     std::string awaited;
+    std::optional<std::string> had_overtime_for;  // A path.
   };
 
   const std::string& name_of(std::size_t source) const { return sources_[source % sources_.size()]; }
   bool is_held(std::size_t source) const { return source >= sources_.size(); }
   SteadyTime deadline() const { return deadline_ == SteadyTime::max() ? deadline_ : deadline_ + errand_.earned(); }
   bool is_out_of_time() const { return !is_done_ && transport_.now() >= deadline(); }
+
+  // A refresh keeps nothing of a file that it breaks off. So on a line that is too slow for its files, each try would
+  // fail at the same place. A liar gains no more by this than by junk, since both come out of one allowance.
+  void let_download_end() {
+    if (!is_out_of_time() || errand_.has_fallback()) return;
+    for (auto& [source, attempt] : attempts_) {
+      const auto received = static_cast<double>(attempt.bytes_received + transport_.bytes_received(source));
+      if (received == 0 || attempt.had_overtime_for == attempt.awaited) continue;
+      const auto needed =
+          (transport_.now() - attempt.started_at) * (static_cast<double>(transport_.bytes_left(source)) / received);
+      if (needed > kStallsARefresh * transport_.patience()) continue;
+      attempt.had_overtime_for = attempt.awaited;
+      deadline_ += transport_.give_back(std::chrono::ceil<Milliseconds>(needed) + transport_.patience());
+      return;
+    }
+  }
 
   void leave_the_rest() {
     for (const auto& [source, attempt] : attempts_) {

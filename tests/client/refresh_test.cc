@@ -276,6 +276,23 @@ TEST_F(RefreshTest, OnASlowLineJunkOfTheTrueSizeDoesNotUseUpTheDefaultTime) {
   }
 }
 
+TEST_F(RefreshTest, LetsAFileEndThatIsOverHalfThereAtTheDeadlineButNoJunkThatSeemsToBe) {
+  struct Case {
+    const char* source;
+    std::size_t bytes_a_step;
+    Seconds ends_by;
+  };
+  for (const Case& each : {Case{"honest", 100, 290s}, {"honest", 50, 240s}, {"junk", 100, 261s}}) {
+    client = Client::open(encode(chain.network->genesis));
+    SharedLine line(at(7));
+    line.tells_sizes = line.junk_seems_to_end = true;
+    line.bytes_a_step = each.bytes_a_step;
+    client::refresh(client, std::vector<std::string>{each.source}, line, now);
+    EXPECT_EQ(client.is_valid(now), each.ends_by == 290s) << each.source << each.bytes_a_step;
+    EXPECT_LE(line.now(), SteadyTime{each.ends_by});
+  }
+}
+
 TEST_F(RefreshTest, JunkProlongsARefreshOnlyUpToABound) {
   client = Client::open(encode(chain.network->genesis));
   SharedLine line(at(7));
