@@ -69,13 +69,26 @@ struct Inquiry {
   bool may_be_behind = false;  // By its last reply, as is the next.
   bool is_busy = false;
   bool is_done = false;
+  bool is_static = false;
+  std::string last_query;
 };
+
+// A static mirror answers every query with its last page, so one download of that serves for all.
+Bytes file_for(Inquiry& asked, const Source& source, const std::string& path) {
+  if (path.starts_with("/v1/handovers?")) {
+    if (!asked.is_static) asked.last_query = path;
+    return source(asked.last_query);
+  }
+  Bytes file = source(asked.takes_held ? held_path(path) : path);
+  asked.is_static = asked.is_static || path.starts_with("/v1/handovers-from/");
+  return file;
+}
 
 // A node that has not caught up after a minute is in a stall. Its held files serve, since a checkpoint has its seal's
 // own date. One that is busy gets another minute for as long as it makes headway.
 void ask_on(Errands& errands, const std::shared_ptr<Inquiry>& asked) {
   const auto run = [asked](const Source& source) {
-    const Source files = [&](const std::string& path) { return source(asked->takes_held ? held_path(path) : path); };
+    const Source files = [&](const std::string& path) { return file_for(*asked, source, path); };
     follow_source(asked->shown, files, asked->now, *asked->turn);
     asked->is_done = true;
   };

@@ -204,6 +204,28 @@ TEST_F(PinnedHostsTest, NobodyWaitsForOneThatHasLostItsPeers) {
   EXPECT_LT(taken, 5s);
 }
 
+TEST(PinnedHosts, AStaticOneSendsEachPageOnce) {
+  constexpr std::uint32_t kEpochsAPage = 2 * kHandoversAPage;
+  constexpr std::uint32_t kLast = 2 * kEpochsAPage + 9;
+  Chain chain(small_genesis(8, 4));
+  for (std::uint32_t epoch = 0; epoch <= kLast; ++epoch) chain.close();
+  const Bytes bundle = encode(client::Bundle::load(chain.archive, {kLast}).value());
+  std::vector<std::uint32_t> pages;
+  client::BlockingTransport transport([&](const std::string& /*host*/, const std::string& path) {
+    if (path.ends_with("/bundle")) return Bytes(bundle);
+    const std::uint32_t first = pages.emplace_back(path.contains('?') ? kLast - 1 - kEpochsAPage
+                                                                      : std::stoul(path.substr(path.rfind('/') + 1)));
+    return encode(
+        load_handovers(chain.network->genesis, chain.archive, {first}, {std::min(kLast - 1, first + kEpochsAPage)}));
+  });
+  client::Errands errands(transport);
+  client::ask_for_checkpoint(errands, "static", client::Checkpoint::of(*chain.network), {},
+                             chain.network->genesis.first_close + 1h * kLast, client::Need::kMostNodes,
+                             [](const client::Shown& shown) { EXPECT_EQ(shown.failure, ""); });
+  errands.finish();
+  EXPECT_THAT(pages, ::testing::ElementsAre(kLast - 1 - kEpochsAPage, 0, kEpochsAPage, 2 * kEpochsAPage));
+}
+
 }  // namespace
 }  // namespace pinned_hosts_test
 }  // namespace driftway::testing
