@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "log/archive.h"
 
 namespace driftway::sim {
@@ -11,6 +13,7 @@ class Disk final : public Store {
     if (reads_until_a_failure > 0) {
       if (--reads_until_a_failure == 0) throw Error("the disk failed a read");
     }
+    if (rotten.contains(key)) throw Error("the value is damaged");
     const auto found = values_.find(key);
     return found == values_.end() ? std::nullopt : std::optional(*found->second);
   }
@@ -22,6 +25,7 @@ class Disk final : public Store {
 
   void commit(std::span<const Write> writes) override {
     for (const Write& write : writes) {
+      rotten.erase(write.key);
       if (write.value) {
         values_[write.key] = shared(write);
       } else {
@@ -32,6 +36,7 @@ class Disk final : public Store {
 
   std::size_t bases_of_a_state = 0;               // As if it stored differences.
   mutable std::size_t reads_until_a_failure = 0;  // Zero is never.
+  std::set<Key> rotten;                           // Until they are written again.
 
  private:
   // Every node stores the same blocks and states, and a large network would not fit in memory with a copy for each.

@@ -603,6 +603,17 @@ TEST_F(CutOffCommittee, ANodeWithoutAVoicePassesEndorsementsOnAndSignsNone) {
   EXPECT_EQ(renewed.view().restart.floor, Epoch{0});
 }
 
+TEST_F(CutOffCommittee, ItsOrphanIsFetchedAgainWhereItHasRotted) {
+  scene.restarter.restart();
+  scene.heal_and_recover();
+  Machine& node = *others.front();
+  for (const Table table : {Table::kSeal, Table::kBlock}) {
+    node.disk.rotten = {{table, {2}}};
+    scene.run_epochs(2);
+    EXPECT_THAT(node.disk.rotten, testing::IsEmpty());
+  }
+}
+
 TEST(Restart, IsFollowedAtAnyTimeBeforeAnHourlyClose) {
   for (const Seconds before_close : {Seconds{148}, Seconds{30}, Seconds{10}}) {
     Shape shape = ten_nodes();

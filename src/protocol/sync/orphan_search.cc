@@ -7,6 +7,13 @@ constexpr int kPeersAsked = 8;
 constexpr int kAttemptsAtABlock = 32;    // Enough to reach its keepers.
 constexpr Milliseconds kUntilStored{1};  // A write can be read in the next step.
 
+// The node's own work needs no orphan. So what is damaged counts as lacking, and is fetched again.
+std::optional<Bytes> if_readable(const Archive& archive, const Key& key) try {
+  return archive.get(key);
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<Epoch> OrphanSearch::unsought() const {
@@ -17,7 +24,8 @@ std::vector<Epoch> OrphanSearch::unsought() const {
 
 bool OrphanSearch::holds(Table table) const {
   const Epoch epoch = round_.back();
-  return local_.archive.get({table, table == Table::kCommittee ? genesis().term_start(epoch) : epoch}).has_value();
+  return if_readable(local_.archive, {table, table == Table::kCommittee ? genesis().term_start(epoch) : epoch})
+      .has_value();
 }
 
 void OrphanSearch::on_message(LinkId link, const Message& message) {
@@ -27,9 +35,11 @@ void OrphanSearch::on_message(LinkId link, const Message& message) {
   if (reply == nullptr || !handovers_.is_with(link)) return;
   handovers_.give_up_on(link);
   const Epoch base = local_.gaps.before(round_.back());
-  const auto committee = local_.archive.load<CommitteeKeys>(Table::kCommittee, genesis().term_start(base));
+  const auto committee =
+      if_readable(local_.archive, {Table::kCommittee, genesis().term_start(base)}).transform(decode<CommitteeKeys>);
+  if (!committee || round_.back() != base + 1) return;
   for (const Handover& handover : reply->handovers) {
-    if (!committee || handover.seal.statement.epoch != base) continue;
+    if (handover.seal.statement.epoch != base) continue;
     handover.check(peers_.overlay().context().network->id, *committee);
     outbox_.store(write_of(Table::kCommittee, round_.back(), handover.successor));
     return finish_step();
