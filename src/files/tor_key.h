@@ -10,7 +10,7 @@ struct evp_pkey_st;  // NOLINT(readability-identifier-naming): OpenSSL's.
 
 namespace driftway {
 
-Bytes tor_digest(const char* algorithm, ByteView bytes);  // "sha1" or "sha256".
+Bytes tor_digest(const char* algorithm, ByteView bytes);  // As OpenSSL names it, such as "sha1".
 std::string tor_key_fingerprint(ByteView der);            // 40 hex digits, in capitals.
 
 class TorKey {

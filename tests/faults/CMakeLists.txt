@@ -24,6 +24,7 @@ set_tests_properties(faults.tor.each_hop_keeps_to_its_list_and_a_refusal_carries
                      faults.tor.a_closed_exit_hop_leaves_onion_services_and_the_users_exclusions_alone
                      faults.tor.a_follower_counts_and_draws_only_what_its_tor_would_use
                      faults.tor.a_follower_gets_through_its_tor_whatever_the_socks_port_demands
+                     faults.tor.a_fragment_closes_exits_whatever_becomes_of_its_exclusion_and_an_onion_service_starts
                      faults.tor.a_circuit_ends_when_its_third_hop_of_four_leaves_the_middle_list
                      faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list PROPERTIES PROCESSORS 3 COST 100)
 # Its three nodes sign and deal for 72 seats.

@@ -219,10 +219,20 @@ class TorTest(MirrorsTest):
         follower.terminate()
         follower.wait()
         self.assertTrue(tor.option("ExcludeExitNodes").startswith(barred))
-        tor.stop()
-        tor.start()  # It now has only the fragment, and counts its paths afresh.
         tor.reach(self.onion_of("exits"), self.port, "")
         self.assertFalse(any(tor.reaches(host, self.port, "", 3) for host in ("127.0.0.1", "pinned.example")))
+
+    def test_a_fragment_closes_exits_whatever_becomes_of_its_exclusion_and_an_onion_service_starts(self):
+        self.start_network(3)
+        self.fetch("--format", "torrc", "--out", self.folder / "exits.conf")
+        settings = f"{self.service('middle')}%include {self.folder}/exits.conf\n"
+        tor, _ = self.followed_tor("middle", "--hop", "middle", settings=settings)
+        need(lambda: "PROGRESS=100" in tor.ask("GETINFO status/bootstrap-phase"), "the end of its start")
+        need(lambda: "HS_SERVICE_INTRO" in {purpose for purpose, _ in tor.circuits()}, "its onion service")
+        tor.ask("SETCONF ExcludeExitNodes=r1")
+        self.assertFalse(tor.reaches("127.0.0.1", self.port, "", 3))
+        self.follow("exits", f"127.0.0.1:{tor.socks_port + 1}")
+        tor.reach("127.0.0.1", self.port, "")
 
     def test_a_follower_counts_and_draws_only_what_its_tor_would_use(self):
         self.start_network(3)
@@ -252,10 +262,8 @@ class TorTest(MirrorsTest):
         self.assertIn(CLOSED, few.option("ExitNodes"))
 
     def test_a_follower_takes_no_tor_whose_settings_lead_around_the_list(self):
-        saved = f"${'0' * 40},accept 127.0.0.1:5000,0.0.0.0/0,${CLOSED}"
         for place, (hop, line, words) in enumerate(
             (
-                ("exit", f"ExcludeExitNodes r1,{saved}", "SAVECONF would keep the list"),
                 ("exit", "ExcludeExitNodes accept 127.0.0.0/8,*4", "an `accept` in its ExcludeExitNodes"),
                 ("middle", "MapAddress a.test a.test.r1.EXIT\nMapAddress b.test c.test", "`MapAddress"),
                 ("middle", "TrackHostExits .", "`TrackHostExits"),
@@ -269,11 +277,7 @@ class TorTest(MirrorsTest):
             tor = TorClient(self.folder / name, f"DisableNetwork 1\n{line}\n%include {self.folder / name}.conf\n", port)
             self.addCleanup(tor.stop)
             self.await_words(name, words)
-            need(
-                lambda tor=tor, hop=hop: re.fullmatch(r"(\$\w{40},?){2,3}", tor.option(f"{hop.title()}Nodes")),
-                "no list",
-            )
-        self.assertNotIn("accept", (self.folder / "tor0.torrc").read_text())
+            self.assertIn(CLOSED, tor.option(f"{hop.title()}Nodes"))
 
     def test_a_stream_that_waits_for_tors_start_outlasts_its_first_circuit(self):
         self.start_network(2)

@@ -148,9 +148,12 @@ std::string listed_as(const ListOptions& options, const Verdict& chosen, const E
   return json_with(text, extras, of_list, options.format == "json" ? "}" : "}}");
 }
 
+// Tor's command line could replace the exclusion that closes exits, and a saved list could come before it. So Tor also
+// holds its programs' streams until a follower has looked. Its onion services do not need those.
 std::string closing_torrc(const ListOptions& options, std::string_view comment) {
+  const bool holds_streams = options.torrc_hop() == client::Hop::kExit && !options.out.empty();
   return fmt::format("{} {}\n# Only `fetch --follow --out` opens this hop, through Tor's control port.\n{}{}",
-                     kTorrcMark, comment, options.is_behind_tor ? fmt::format("{} 1\n", kHoldsStreams) : "",
+                     kTorrcMark, comment, holds_streams ? fmt::format("{} 1\n", kHoldsStreams) : "",
                      client::torrc_of(options.closing_settings()));
 }
 

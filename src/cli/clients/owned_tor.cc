@@ -1,11 +1,13 @@
 #include "cli/clients/owned_tor.h"
 
+#include <sodium.h>
 #include <sys/wait.h>
 
 #include <boost/algorithm/string.hpp>
 
 #include "cli/common/telling.h"
 #include "client/system/tor_exclusions.h"
+#include "files/tor_key.h"
 
 namespace driftway {
 namespace {
@@ -49,6 +51,35 @@ std::vector<std::string> routers_at(Hop hop, const std::string& circuit, bool gr
   if (hop == Hop::kMiddle) return {path.begin() + 1, path.end() - (path.size() > 2 && !grows ? 1 : 0)};
   if (words[1] != "BUILT" || flags.contains("IS_INTERNAL")) return {};
   return {path.back()};
+}
+
+void check_exit_exclusions(TorControl& tor) {
+  const std::string users = client::users_exit_exclusions(tor.option(client::kExcludedExits));
+  if (users.size() > kLongestUsersExclusionsBytes) {
+    throw Error("its {} has over {} bytes", client::kExcludedExits, kLongestUsersExclusionsBytes);
+  }
+  if (client::lets_an_exit_pass(users)) {
+    throw Error("an `accept` in its {} would lead around the list. Remove that, and reload Tor",
+                client::kExcludedExits);
+  }
+}
+
+// The address of an onion service that does not exist, as rend-spec-v3 encodes one.
+std::string unused_onion() {
+  constexpr std::string_view kDigits = "abcdefghijklmnopqrstuvwxyz234567";
+  constexpr int kBitsADigit = 5;
+  std::array<std::uint8_t, crypto_core_ed25519_BYTES> point{};
+  crypto_core_ed25519_random(point.data());
+  const std::string key(text_of(point));
+  const Bytes sum = tor_digest("sha3-256", bytes_of(".onion checksum" + key + '\3'));
+  std::string name;
+  std::uint32_t held = 0;
+  for (int bits = 0; const char byte : key + std::string(text_of(sum).substr(0, 2)) + '\3') {
+    held = held << 8 | static_cast<std::uint8_t>(byte);
+    for (bits += 8; bits >= kBitsADigit; bits -= kBitsADigit)
+      name += kDigits[(held >> (bits - kBitsADigit)) % kDigits.size()];
+  }
+  return name;
 }
 
 // For a stream that has a particular exit, Tor adds that to an unused circuit, whose last hop so becomes a middle. No
@@ -138,25 +169,12 @@ void OwnedTor::take_over() {
   if (!present.contains(options_.mark())) {
     throw Error("it has not read {}. End its torrc with that %include, and reload it", options_.out.string());
   }
-  const std::string exclusions = hop_ == Hop::kExit ? tor_->option(client::kExcludedExits) : "";
-  if (client::users_exit_exclusions(exclusions).size() > kLongestUsersExclusionsBytes) {
-    throw Error("its {} has over {} bytes", client::kExcludedExits, kLongestUsersExclusionsBytes);
-  }
+  if (hop_ == Hop::kExit) check_exit_exclusions(*tor_);
   if (hop_ == Hop::kMiddle) check_names_no_exit(*tor_);
   tor_->order("TAKEOWNERSHIP");
   is_owned_ = true;
-  const bool has_own_exception = client::lets_an_exit_pass(client::users_exit_exclusions(exclusions));
-  if (!present.contains(nobody) || (client::lets_an_exit_pass(exclusions) && !has_own_exception)) undo_saving();
-  if (has_own_exception) {
-    closed_ = options_.unmarked_closing_settings();
-    throw Error("an `accept` in its {} would keep the hop open. Remove that, and reload Tor", client::kExcludedExits);
-  }
-  if (hop_ == Hop::kExit && !exclusions.contains(client::excluding_every_exit())) {
-    tell(
-        "Tor lacks the fragment's {}, and may use any exit while no follower runs. Remove that option from Tor's "
-        "command line, or reload Tor",
-        client::kExcludedExits);
-  } else if (hop_ != Hop::kExit && present != closed_.back().second) {
+  if (!present.contains(nobody)) undo_saving();
+  if (hop_ != Hop::kExit && present != closed_.back().second) {
     tell("Tor's torrc has {} after the %include. Remove it, or Tor uses those relays while no follower runs", option);
   }
   tor_->order(
@@ -214,7 +232,8 @@ void OwnedTor::enforce() {
   }
   const bool is_new = present != settings.back().second;
   if (is_open || is_behind) settings.push_back(kSpoilerOfSavedFiles);  // It stays, since other followers may need it.
-  if (is_behind) settings.emplace_back(kHoldsStreams, "1");
+  // The fragment holds every stream, in case something has replaced its exclusion. This puts that back.
+  if (hop_ == Hop::kExit) settings.emplace_back(kHoldsStreams, is_behind ? "1" : "0");
   if (hop_ == Hop::kEntry && view_ && !view_->limits.dials_ipv6) settings.emplace_back("ClientUseIPv6", "0");
   // A conflux set that is half built when the list changes goes on to its old exit. But a relay needs conflux for
   // others, and only builds sets of its own as spare circuits. A spare's last hop, which may be any router, can also
@@ -228,7 +247,7 @@ void OwnedTor::enforce() {
   set_hop(settings);
   if (is_new || !serves_only_follower()) close_unlisted_circuits();
   if (is_new && (is_open || is_behind) && tor_->info("status/enough-dir-info") == "0") make_tor_look_again();
-  if (is_behind && is_open) order_strangers("ATTACHSTREAM {} 0");
+  if (hop_ == Hop::kExit && !serves_only_follower()) order_strangers("ATTACHSTREAM {} 0");
 }
 
 // Tor remembers that it could build no path while the hop was closed, until its next consensus or reload. So it gets a
@@ -318,6 +337,7 @@ void OwnedTor::start_first_circuit() {
   if (tor_->info("status/circuit-established") == "0" && tor_->info("status/enough-dir-info") == "1") {
     const std::string started = tor_->attempt("EXTENDCIRCUIT 0").value_or("");  // EXTENDED ID
     first_circuit_ = started.substr(started.find(' ') + 1);
+    if (started.empty()) tor_->attempt("HSFETCH " + unused_onion());  // That needs no exit, and all may be closed.
   }
 }
 

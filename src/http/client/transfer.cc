@@ -97,13 +97,13 @@ CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_
 }
 
 // libcurl sends an address to SOCKS5 as a number, which Tor's SafeSocks takes for a sign of a DNS leak. It sends one to
-// SOCKS4a as a name, but there Tor takes no IPv6.
+// SOCKS4a as a name, but there Tor takes no IPv6, nor a name that has only that.
 bool HttpTransfer::turns_to_other_socks() {
   const std::string host = host_of(url_.with_secret());
   const bool is_ipv4 = host.find_first_not_of("0123456789.") == std::string::npos;
   const std::string& proxy = way_.proxy.url;
   const bool wants_four = proxy.starts_with("socks5") && is_ipv4 && proxy_error() == CURLPX_REPLY_NOT_ALLOWED;
-  const bool wants_five = proxy.starts_with("socks4") && host.contains(':');
+  const bool wants_five = proxy.starts_with("socks4") && !is_ipv4 && proxy_error() == CURLPX_REQUEST_FAILED;
   if ((!wants_four && !wants_five) || first_proxy_error_) return false;
   first_proxy_error_ = proxy_error();
   const std::string other = (wants_four ? "socks4a" : "socks5h") + proxy.substr(proxy.find("://"));
