@@ -88,7 +88,7 @@ Sheet epochs_sheet(const Call& call) {
       about(period, notes),
       {"epoch", "closed_at", "state", "relays", "verified", "by_other_places", "unverified", "rejected", "alarms"}};
   for (auto next = notes.begin(); const auto& [verified, by_other_places, unverified, rejected] :
-                                  call.sources.history->tallies(countries.places(), notes)) {
+                                  call.sources.history->tallies(countries.places(), notes, countries.left_out())) {
     const EpochNote& note = *next++;
     if (!period.fits_date_of(note.epoch) || call.sources.history->is_skipped(note.epoch)) continue;
     const auto count = [&](std::uint32_t relays) { return note.complete ? Json(relays) : Json(); };

@@ -22,15 +22,16 @@ class CountryList {
   CountryList within_union() const;
 
   bool empty() const { return named_.empty(); }
-  const std::vector<Country>& named() const { return named_; }  // Each once, in the order given.
-  const std::set<Country>& places() const { return places_; }   // With their territories.
+  const std::vector<Country>& named() const { return named_; }     // Each once, in the order given.
+  const std::set<Country>& places() const { return places_; }      // With their territories.
+  const std::set<Country>& left_out() const { return left_out_; }  // The other territories of the named states.
   bool covers(const Claim& claim) const;  // Also by its point, since a relay in Nuuk may claim Denmark.
   std::string text() const;               // Groups reads it back. It is the same however the list was spelled.
 
  private:
   std::vector<Country> named_;
   std::set<Country> places_;
-  std::set<Country> left_out_;  // The territories of named states that are not among the places.
+  std::set<Country> left_out_;
 };
 
 std::string group_name(std::string_view text);  // In lower case, and with its '@'.

@@ -5,6 +5,8 @@
 #include <unordered_map>
 #include <utility>
 
+#include "geo/zone_map.h"
+
 namespace driftway::history {
 namespace {
 
@@ -96,6 +98,23 @@ std::uint32_t tallies_slot(Country country) {
   return kFirstTalliesSlot + (static_cast<std::uint8_t>(first) << 8U) + static_cast<std::uint8_t>(second);
 }
 
+// The tallies of those who claim a territory's state, at a point in the territory, are under its code in lower case.
+Country claimed_as_its_state(Country territory) {
+  for (char& letter : territory.code) letter += 'a' - 'A';
+  return territory;
+}
+
+const std::multimap<Country, Country>& territories_by_state() {
+  static const auto territories = [] {
+    std::multimap<Country, Country> found;
+    for (const Country place : all_countries()) {
+      if (state_of(place) != place) found.emplace(state_of(place), place);
+    }
+    return found;
+  }();
+  return territories;
+}
+
 template <typename List>
 List filed(const Archive& store, Epoch epoch, std::uint32_t slot) {
   const std::optional<Bytes> bytes = store.get({.epoch = epoch, .slot = slot});
@@ -145,6 +164,10 @@ class OpenVolume {
       relays_[id].add(at, mark);
       count_in(tally(mark.claim.country, at), mark);
       count_in(tally(kEverywhere, at), mark);
+      for (auto [each, end] = territories_by_state().equal_range(mark.claim.country); each != end; ++each) {
+        if (in_country({each->second, mark.claim.position}))
+          count_in(tally(claimed_as_its_state(each->second), at), mark);
+      }
     }
   }
 
@@ -232,7 +255,8 @@ std::set<Epoch> Index::examined_by_this_version(Epoch end) const {
   return found;
 }
 
-std::vector<Tally> Index::tallies(const std::set<Country>& countries, std::span<const EpochNote> epochs) const {
+std::vector<Tally> Index::tallies(const std::set<Country>& countries, std::span<const EpochNote> epochs,
+                                  const std::set<Country>& left_out) const {
   std::vector<Tally> sums(epochs.size());
   for (const Country country : countries.empty() ? std::set{kEverywhere} : countries) {
     Tallies of_volume;
@@ -247,6 +271,14 @@ std::vector<Tally> Index::tallies(const std::set<Country>& countries, std::span<
       sums[row].by_other_places += own.by_other_places;
       sums[row].unverified += own.unverified;
       sums[row].rejected += own.rejected;
+    }
+  }
+  for (const Country territory : left_out) {
+    for (auto sum = sums.begin(); const Tally& far : tallies({claimed_as_its_state(territory)}, epochs)) {
+      for (const auto count : {&Tally::verified, &Tally::by_other_places, &Tally::unverified, &Tally::rejected}) {
+        (*sum).*count -= std::min((*sum).*count, far.*count);
+      }
+      ++sum;
     }
   }
   return sums;

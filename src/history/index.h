@@ -68,7 +68,10 @@ class Index {
   std::set<Epoch> examined_by_this_version(Epoch end) const;  // See kSignsVersion.
 
   // These three are for epochs that have a note. With no country, the tallies are of all relays.
-  std::vector<Tally> tallies(const std::set<Country>& countries, std::span<const EpochNote> epochs) const;
+  // `left_out` are territories of those countries. A relay with its point there does not count, though it claims the
+  // state.
+  std::vector<Tally> tallies(const std::set<Country>& countries, std::span<const EpochNote> epochs,
+                             const std::set<Country>& left_out = {}) const;
   std::vector<Roll> rolls(std::span<const Epoch> epochs) const;
   std::vector<Alarm> alarms(Epoch epoch) const;
 

@@ -26,6 +26,18 @@ std::pair<std::uint32_t, Spell::Before> last_spell(const std::string& letters) {
   return {spell.since.value, spell.before};
 }
 
+TEST(Tallies, LeaveOutThoseWhoClaimAStateInATerritory) {
+  MadeUpLog log(MadeUpLog::Letters{{"nuuk", "m"}});
+  log.moved = {{{'D', 'K'}}, {642, -517}};
+  Index index;
+  ASSERT_TRUE(log.update(index));
+  const auto verified_without = [&](Country territory) {
+    return index.tallies({log.moved.country}, index.notes({{}, log.end()}), {territory}).at(0).verified;
+  };
+  EXPECT_EQ(verified_without({{'F', 'O'}}), 1U);
+  EXPECT_EQ(verified_without({{'G', 'L'}}), 0U);
+}
+
 TEST(Spells, GoBackToTheirStartOrSayWhereTheRecordEnds) {
   const std::string long_run(2 * kVolumeEpochs + 9, 'r');
   EXPECT_EQ(last_spell("vv" + long_run), std::pair(3U, kOtherStatus));

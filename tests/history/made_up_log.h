@@ -30,7 +30,7 @@ struct MadeUpLog final : Archive {
       const Reason reason = letter == 'r'   ? Reason::kContradicted
                             : letter == 'u' ? Reason::kOffline
                                             : Reason::kSupported;
-      const Claim claim = letter == 'm' ? Claim{{{'I', 'S'}}, {641, -219}} : Claim{{{'D', 'E'}}, {501, 87}};
+      const Claim claim = letter == 'm' ? moved : Claim{{{'D', 'E'}}, {501, 87}};
       const Basis basis = reason != Reason::kSupported ? Basis::kNone
                           : letter == 't'              ? Basis::kOwnTown
                                                        : Basis::kOtherPlaces;
@@ -53,6 +53,7 @@ struct MadeUpLog final : Archive {
   }
 
   Letters letters;
+  Claim moved{{{'I', 'S'}}, {641, -219}};
   mutable int verdicts_read = 0;
 };
 
