@@ -9,6 +9,8 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 ### The rule
 
+- [rule-6](rule-6.md): The witnesses whom no number of keys outvotes, each mend's gain and cost, and what comes next.
+- [version-6](version-6.md): Freeze version 5 as a copy, and why a network on version 4 passes through it.
 - [rule-5](rule-5.md): A proof by timing admits, and a fitted network may only refuse.
 - [rule-5-refit](rule-5-refit.md): Disputes, outages and hamlets move into the proof, and the network is fitted behind it.
 - [rule-5-doubt](rule-5-doubt.md): Doubt only a party that shows no machine nearby, and what two new fits gave.
@@ -38,6 +40,8 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 ### The log
 
+- [lapsing-places](lapsing-places.md): Follow a slow decline, and no outage.
+- [restart-in-practice](restart-in-practice.md): How endorsers find each other, and how everybody follows afterwards.
 - [consensus](consensus.md): Simplex for one decision, and a seal after it.
 - [tickets](tickets.md): The log names the one store that may vote for a key.
 - [restart](restart.md): Replace a stalled committee inside the same log, and where its design was wrong.
@@ -67,6 +71,8 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 ### The node
 
+- [budgets](budgets.md): A budget for whatever a stranger sends.
+- [containing-peers](containing-peers.md): What a failure over a peer's bytes may cost.
 - [probes](probes.md): Timing partners on a busy machine.
 - [probe-batches](probe-batches.md): Large nodes send probes in batches.
 - [not-asked](not-asked.md): No partner can make itself "not asked".
@@ -78,6 +84,9 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 ### Clients and other users
 
+- [tor-exclusions](tor-exclusions.md): Hold Tor's exits by an exclusion that lets only the list pass.
+- [one-client](one-client.md): The packages keep only the I/O.
+- [lagging-pinned-hosts](lagging-pinned-hosts.md): Pinned hosts must show one history, and need not be equally far along it.
 - [client-core](client-core.md): One client with no I/O for every language, its weights, and checkpoints that renew themselves.
 - [client-table](client-table.md): A small table, and an update to it each hour.
 - [repeated-doubts](repeated-doubts.md): The table keeps a doubt only if it comes back.
