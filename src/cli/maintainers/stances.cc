@@ -76,6 +76,13 @@ class Survey {
   std::atomic<Clock::time_point> answered_at_;
 };
 
+// A node that lacks the epoch's rules answers as any other, but never closes it, and signs nothing.
+bool has_halted(const Stance& stance, const State& stalled, std::uint32_t place) {
+  if (stance.stage != Stage::kOpen || place >= stalled.roster.size()) return false;
+  const Relay& relay = stalled.roster[place];
+  return relay.last_report && relay.last_signal < stalled.rules;
+}
+
 // The electors that may be at each endpoint. A node is heard only on those.
 std::map<Endpoint, Places> whereabouts_of(const Electorate& electorate, const Roster& roster,
                                           const Sightings& sightings) {
@@ -143,6 +150,7 @@ Survivors ask_for_stances(const NetworkId& network, const State& stalled, const 
       if (!stance) continue;
       if (stance->epoch > stalled.epoch) found.ahead.add(relay);
       if (stance->epoch != stalled.epoch || !stance->speakers.has(relay)) continue;
+      if (has_halted(*stance, stalled, relay)) continue;
       found.able.add(relay);
       found.by_floor[stance->floor].add(relay);
       if (stance->has_listed && seats.has(relay)) listed.add(relay);
