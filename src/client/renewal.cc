@@ -161,8 +161,15 @@ bool lags_behind(const Shown& host, const Shown& later) {
 // Every host can thus refuse a forged committee, or a true one that leaked keys keep in office.
 Checkpoint reached_by(std::size_t needed, std::vector<Shown> all) {
   std::ranges::stable_sort(all, std::greater(), [](const Shown& each) { return each.current.term_start; });
-  const Shown& pivot = all.at(needed - 1);
+  Shown& pivot = all.at(needed - 1);
   const Digest id = pivot.current.committee_id();
+  const auto passes_it_over = [&](const Shown& later) {
+    return lags_behind(pivot, later) && later.tenure_of(id) == nullptr;
+  };
+  if (pivot.outgoing && std::ranges::any_of(all, passes_it_over)) {  // They have only an earlier one in common.
+    pivot.current = *std::exchange(pivot.outgoing, {});
+    return reached_by(needed, std::move(all));
+  }
   std::vector<Shown> alike;
   WallTime until = WallTime::max();
   for (const Shown& host : all) {

@@ -142,6 +142,7 @@ TEST_F(PinnedHostsTest, OneOnTheOldSideOfARestartStopsNothing) {
     now = chain.network->genesis.first_close + std::chrono::days{10};
     for (const Host& host : {stalled, latest_of(old_side)}) {
       expect_in_any_order({latest_of(log), latest_of(log), host}, fmt::format("from {}", first.value));
+      expect_in_any_order({latest_of(log), Host{}, host}, "from 4");
     }
   }
 }
