@@ -3,7 +3,8 @@
 Status: open
 
 - **Found by a model,** as the price of [making a town's few locals count](../rule-6.md).
-- **How it shows.** One to three founders claim a remote town of up to 90 honest witnesses from a far host, or leave it, or slander it. If other towns cannot tell, the honest are `contested` for as long as that lasts.
+- **How it shows.** One to three founders claim a remote town of up to 90 honest witnesses from a far host, or leave it, or slander it. If other towns cannot tell, the honest are `contested` for as long as that lasts, and for up to a day more if the liars then fall silent.
+  So can a fault with no attacker, in which a few relays become slow with their own town alone. If 1% of all relays get such a detour of 25 ms, 93% of the others are verified, where version 5 kept 98%. Colluders who ignore every relay of many small countries leave 88 to 91% of the network verified, where version 5 left 96%.
 - **Cause.** It is the twin of a town whose one to three honest witnesses are outnumbered by liars on a far host. Version 5 believed the majority in both worlds, and accepted 40% of such liars. Version 6 refuses in both.
 - **Tried.** Believing the side that other towns place as a group let slandering escorts carry in a quarter of their movers. The objector must already have its town's times with the rest of the world, and be no more changed than its town.
-- **Tests.** `tests/attacks/version6/known_bugs_test.cc` lists them under this name.
+- **Tests.** `tests/attacks/version6/known_bugs_test.cc` lists them under this name, and `tests/lab_arena/version6_test.cc` has `thin` and `shunning`.

@@ -76,7 +76,9 @@ TEST_P(Version6, IsAsAccurateAsPromisedButForKnownBugs) {
   EXPECT_LE(result.accepted, played.most_accepted);
   EXPECT_LE(result.abroad, played.most_accepted);
   if (played.least_verified < kLeastHonestVerified) {
-    KNOWN_BUG("version-5-refuses-honest-towns", result.verified >= kLeastHonestVerified);
+    const bool is_by_jurors = played.family == "thin" || played.family == "shunning";
+    KNOWN_BUG(is_by_jurors ? "a-few-liars-refuse-a-thin-town" : "version-5-refuses-honest-towns",
+              result.verified >= kLeastHonestVerified);
   }
   const bool is_safe = std::max(result.accepted, result.abroad) <= kMostFalseAccepted;
   if (played.most_accepted <= kMostFalseAccepted) {

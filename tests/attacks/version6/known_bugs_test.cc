@@ -12,6 +12,7 @@ const bool kAFewLiarsRefuseAThinTown = known_bug("a-few-liars-refuse-a-thin-town
     {"LongFault.EndsThoughLiarsDisputedTheTownMeanwhile", 1},
     {"Movers.OneAloneDoesNotCostItsTownItsVerdicts", 1},
     {"Outage.OfAWholeTownDoesNotHandItToOneWhomItKeptOut", 1},
+    {"Renumbering.OfAllATownsWitnessesDoesNotHandItToLiars", 3},
     {"SlowLines.ThatShowOnlyInTheirTownDoNotRefuseIt", 1},
 });
 
@@ -34,6 +35,7 @@ const bool kKeepsNewcomersOut = known_bug("version-5-keeps-newcomers-out", {
     {"Newcomers.AreNotKeptOutByACrowdThatIsOffline", 1},
     {"Newcomers.AreNotKeptOutByACrowdThatIsRefused", 1},
     {"Newcomers.AreNotKeptOutByAFewSlanderers", 1},
+    {"Newcomers.AreNotKeptOutForOverADayByACrowdThatArrivesWithThem", 1},
     {"Newcomers.AreVerifiedByTheLastWitnessThoughTheRoutesToOtherPlacesAreBad", 1},
     {"Newcomers.AreVerifiedThoughTheyAreFiftyTimesTheWitnesses", 1},
     {"Newcomers.BecomeTheFirstWitnessesOfATownThatOthersSurround", 1},
@@ -87,7 +89,6 @@ const bool kRefusesHonestTowns = known_bug("version-5-refuses-honest-towns", {
     {"Outage.OfMostOfATownKeepsTheLivingRefusedForADayAtMost", 1},
     {"Peering.ThatIsCutCostsNeitherProviderNorATownThatIsMostOfItsCountry", 1},
     {"Peering.ThatOneProviderLosesCostsNothingWhereTheNextTownVouches", 1},
-    {"Renumbering.OfAllATownsWitnessesDoesNotHandItToLiars", 3},
     {"Renumbering.OfTheLastWitnessKeepsItsCountryAndAdmitsItsSuccessorButNoLiar", 3},
     {"Seed/HarmIsInProportion.ToAFewFirewalls/0", 1},
     {"Seed/HarmIsInProportion.ToAFewFirewalls/1", 1},

@@ -84,7 +84,11 @@ std::ptrdiff_t percent_of_americans_proved(std::size_t percent) {
   return 100 * with_proof / std::ranges::count_if(honest, is_american);
 }
 
-TEST(Adversary, TwoDissentersInEachTownDoNotRefuseAContinent) { EXPECT_GT(percent_of_americans_proved(0), 70); }
+TEST(Adversary, TwoDissentersInEachTownDoNotRefuseAContinent) {
+  const std::ptrdiff_t percent = percent_of_americans_proved(0);
+  EXPECT_GT(percent, 70);
+  EXPECT_GT(percent, 65) << "the known bug has grown";
+}
 
 TEST(Adversary, DissentersWhoHalveEachTownDoNotRefuseAContinent) {
   KNOWN_BUG("version-5-refuses-a-halved-continent", percent_of_americans_proved(50) > 70);
