@@ -167,6 +167,7 @@ Checkpoint reached_by(std::size_t needed, std::vector<Shown> all) {
     return lags_behind(pivot, later) && later.tenure_of(id) == nullptr;
   };
   if (pivot.outgoing && std::ranges::any_of(all, passes_it_over)) {  // They have only an earlier one in common.
+    pivot.outgoing->mirrors = std::move(pivot.current.mirrors);
     pivot.current = *std::exchange(pivot.outgoing, {});
     return reached_by(needed, std::move(all));
   }

@@ -87,6 +87,7 @@ class PinnedHostsTest : public ::testing::Test {
   std::string outcome(std::vector<Host> hosts) {
     Hosts transport(std::move(hosts));
     client::Checkpoint old = client::Checkpoint::of(*chain.network);
+    old.mirrors.clear();
     old.in_office_at -= std::chrono::days{730};
     client::Client client(old, {.renew_from = transport.urls()});
     client::Errands errands(transport);
@@ -96,6 +97,7 @@ class PinnedHostsTest : public ::testing::Test {
     } catch (const client::Failure& failure) {
       return failure.what();
     }
+    mirrors = client.checkpoint().mirrors.size();
     taken = transport.now().time_since_epoch();
     return fmt::format("from {}", client.checkpoint().term_start.value);
   }
@@ -115,6 +117,7 @@ class PinnedHostsTest : public ::testing::Test {
   Chain other{small_genesis(30, 4)};
   WallTime now = chain.network->genesis.first_close + 72h;
   Milliseconds taken{};
+  std::size_t mirrors = 0;
 };
 
 TEST_F(PinnedHostsTest, TheLatestCommitteeThatOverHalfHaveReachedIsTaken) {
@@ -145,6 +148,20 @@ TEST_F(PinnedHostsTest, OneOnTheOldSideOfARestartStopsNothing) {
       expect_in_any_order({latest_of(log), Host{}, host}, "from 4");
     }
   }
+}
+
+TEST_F(PinnedHostsTest, TheCommitteeBeforeAnOrphansComesWithTodaysMirrors) {
+  Genesis genesis = small_genesis(30, 4);
+  genesis.founders[3].entry.description.mirror_port = 7401;
+  chain = Chain(genesis);
+  other = Chain(genesis);
+  close(chain, 6);
+  close(other, 7);
+  chain.restart();
+  close(chain, 2);
+  now += std::chrono::days{7};
+  EXPECT_EQ(outcome({latest_of(chain), {}, latest_of(other)}), "from 4");
+  EXPECT_EQ(mirrors, 1U);
 }
 
 // Whoever has the keys of the committee before can sign a base of any electorate.
