@@ -1,6 +1,8 @@
 #include "node/logging.h"
 
+#include <fmt/chrono.h>
 #include <poll.h>
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/ansicolor_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -9,6 +11,8 @@
 #include <csignal>
 #include <mutex>
 #include <thread>
+
+#include "base/calendar.h"
 
 namespace driftway {
 namespace {
@@ -92,6 +96,16 @@ std::FILE* stream_that_never_blocks() {
   return stream;
 }
 
+// spdlog's own date and time are by gmtime.
+class UtcStamp final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, const std::tm& /*by_gmtime*/,
+              spdlog::memory_buf_t& line) override {
+    fmt::format_to(std::back_inserter(line), "{:%FT%T}", utc_fields(std::chrono::floor<Milliseconds>(message.time)));
+  }
+  std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<UtcStamp>(); }
+};
+
 [[noreturn]] void stop_with_cause() {
   if (const std::exception_ptr failure = std::current_exception()) {
     try {
@@ -112,7 +126,9 @@ void log_to_standard_error() {
   const auto sink = std::make_shared<spdlog::sinks::ansicolor_stderr_sink_mt>(has_colour ? spdlog::color_mode::always
                                                                                          : spdlog::color_mode::never);
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("node", sink));
-  spdlog::set_pattern("%Y-%m-%dT%T.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
+  auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  formatter->add_flag<UtcStamp>('*').set_pattern("%*.%eZ %^%l%$: %v");
+  spdlog::set_formatter(std::move(formatter));
   std::set_terminate(stop_with_cause);
 }
 

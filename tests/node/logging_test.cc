@@ -21,6 +21,21 @@ TEST(LoggingDeathTest, AnExceptionThatLeavesAThreadEndsTheNodeWithItsCause) {
   EXPECT_EXIT(fail_on_another_thread(), testing::ExitedWithCode(1), "stopping: no memory");
 }
 
+void log_in_a_zone_with_leap_seconds() {
+  setenv("TZ", "right/UTC", 1);  // NOLINT(concurrency-mt-unsafe): there is no other thread yet.
+  tzset();
+  log_to_standard_error();
+  const spdlog::log_clock::time_point time(std::chrono::milliseconds{1'803'859'200'007});
+  spdlog::default_logger()->log(time, {}, spdlog::level::info, "a line");
+  std::this_thread::sleep_for(std::chrono::seconds{1});  // A line waits only briefly for a busy machine to write it.
+  std::_Exit(0);
+}
+
+TEST(LoggingDeathTest, StampsAreInUtcThoughTheZoneCountsLeapSeconds) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(log_in_a_zone_with_leap_seconds(), testing::ExitedWithCode(0), "2027-03-01T00:00:00.007Z ");
+}
+
 // Exits with 0 once each of the lines has either been read or been counted as dropped, and some were.
 void log_more_than_is_read() {
   constexpr int kLines = 10'000;
