@@ -141,6 +141,7 @@ class History(OperatorTest):
             "unsure": {"epochs_missing": 0, "last_epoch": 3, "rows": []},  # It does not say whether it is behind.
             "young": {"epochs_missing": 9, "rows": [{"id": "young"}]},
             "odd": {"rows": [1]},
+            "stalled": {"epochs_missing": 5, "behind": True, "rows": []},
             "old": {"epochs_missing": 2, "rows": [{"id": "old\x1b[2J"}]},
         }
 
@@ -156,6 +157,9 @@ class History(OperatorTest):
         )
         self.assertEqual(done.stdout, b"id\nold?[2J\n")
         self.assertRegex(done.stderr.decode(), r"(?s)odd did not answer as.*old cannot answer for 2 ")
+        for name, is_advised in (("old", True), ("stalled", False)):
+            said = attempt("history", "alarms", f"--node=http://127.0.0.1:{server.server_port}/{name}").stderr
+            self.assertEqual((b"cannot answer for" in said, b"an archive node" in said), (True, is_advised), name)
 
 
 if __name__ == "__main__":

@@ -143,8 +143,9 @@ std::string scope_of(const NodesSheet& found) {
   }
   text += fmt::format("epoch {} to {}", field("first_epoch"), field("last_epoch"));
   if (found.epochs_missing == 0) return text;
-  return fmt::format("{}, but {} cannot answer for {} of those epochs{}: an archive node may", text, found.node,
-                     found.epochs_missing, missing_in(sheet));
+  // In a stall the newest epochs do not exist, so no archive has them.
+  return fmt::format("{}, but {} cannot answer for {} of those epochs{}{}", text, found.node, found.epochs_missing,
+                     missing_in(sheet), found.is_behind ? "" : ": an archive node may");
 }
 
 }  // namespace
