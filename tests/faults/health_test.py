@@ -173,6 +173,18 @@ class HealthTest(NetworkTest):
         self.addCleanup(run, "umount", node.data)
         promise(fails_with(node, "doctor", "cannot write"), "doctor is content")
 
+    def test_a_history_that_was_made_again(self):
+        (node,) = self.launch(1)
+        self.assertNotIn(".damaged", node.tool("status").stdout)
+        node.stop()
+        (history,) = node.data.glob("history-*.sqlite")
+        for log in node.data.glob("history-*-wal"):
+            log.unlink()
+        history.write_bytes(b"junk" * 4096)
+        node.start()
+        need(lambda: node.status() and list(node.data.glob("history-*.damaged")), "the file to be put aside")
+        promise(f"{history.name}.damaged" in node.tool("status").stdout, "status does not mention it")
+
     def test_a_node_that_cannot_keep_its_monthly_cap(self):
         def is_served():
             with contextlib.suppress(OSError), urllib.request.urlopen(node.url + "/v1/genesis", timeout=10):

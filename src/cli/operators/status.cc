@@ -89,6 +89,18 @@ std::string summary_of(const LocalNode& node) {
   return text;
 }
 
+// What the node has put aside. The history that took its place may lack epochs.
+std::string damaged_history_lines(const std::filesystem::path& data) {
+  std::string text;
+  std::error_code unreadable;
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(data, unreadable)) {
+    const std::string name = file.filename();
+    if (!name.starts_with("history-") || !name.contains(".damaged") || name.ends_with("-wal")) continue;
+    text += fmt::format("history   was made again, and may lack epochs. The old file is {}\n", file.string());
+  }
+  return text;
+}
+
 // One line for all the relays that are in the same condition, the failing last.
 std::string relay_lines(const Json& relays) {
   std::map<std::pair<bool, std::string>, std::vector<const Json*>> groups;
@@ -112,7 +124,9 @@ void run_status(const HealthOptions& options) {
   const auto config = options.node.empty() ? std::optional(read_config(options.config)) : std::nullopt;
   const LocalNode node =
       LocalNode::at(Egress::of_environment({options.node}), config ? local_url(*config) : options.node);
-  write_output(options.format == "json" ? node.status.dump(2) + "\n" : summary_of(node) + relay_lines(node.relays));
+  const std::string damage = config ? damaged_history_lines(config->data) : "";
+  write_output(options.format == "json" ? node.status.dump(2) + "\n"
+                                        : summary_of(node) + damage + relay_lines(node.relays));
   if (config) node.require_relays_of(*config);
   node.require_health(config);
   const auto failing = std::count_if(node.relays.begin(), node.relays.end(),
