@@ -79,6 +79,32 @@ Sheet relay_sheet(const Call& call) {
   return sheet;
 }
 
+// The alarms of those countries, with only the relays whose claims they cover.
+std::vector<Alarm> among(const client::CountryList& countries, std::vector<Alarm> alarms) {
+  for (Alarm& alarm : alarms) {
+    std::erase_if(alarm.relays, [&](const Alarm::Listed& relay) {
+      return !is_among(countries, Claim{alarm.country, relay.claimed});
+    });
+  }
+  std::erase_if(alarms, [](const Alarm& alarm) { return alarm.relays.empty(); });
+  return alarms;
+}
+
+// For an epoch that has been examined. Its relays are read only if a territory is left out. If they were lost, the
+// note must do.
+std::vector<AlarmNote> alarms_among(const Call& call, const client::CountryList& countries, const EpochNote& note) {
+  std::vector<AlarmNote> found = note.alarms.value();
+  std::erase_if(found, [&](const AlarmNote& alarm) { return !is_among(countries, alarm.country); });
+  if (found.empty() || countries.left_out().empty()) return found;
+  std::vector<Alarm> alarms = call.sources.history->alarms(note.epoch);
+  if (alarms.size() < note.alarms->size()) return found;
+  found.clear();
+  for (const Alarm& alarm : among(countries, std::move(alarms))) {
+    found.push_back({alarm.country, alarm.signs(), static_cast<std::uint32_t>(alarm.relays.size())});
+  }
+  return found;
+}
+
 Sheet epochs_sheet(const Call& call) {
   const client::CountryList countries = countries_asked(call);
   const Period period(call);
@@ -92,11 +118,10 @@ Sheet epochs_sheet(const Call& call) {
     const EpochNote& note = *next++;
     if (!period.fits_date_of(note.epoch) || call.sources.history->is_skipped(note.epoch)) continue;
     const auto count = [&](std::uint32_t relays) { return note.complete ? Json(relays) : Json(); };
-    const auto is_asked = [&](const AlarmNote& alarm) { return is_among(countries, alarm.country); };
     sheet.rows.push_back({note.epoch, utc_text(note.closed_at), note.complete ? "complete" : "incomplete",
                           count(verified + unverified + rejected), count(verified), count(by_other_places),
                           count(unverified), count(rejected),
-                          note.alarms ? Json(std::ranges::count_if(*note.alarms, is_asked)) : Json()});
+                          note.alarms ? Json(alarms_among(call, countries, note).size()) : Json()});
   }
   return sheet;
 }
@@ -134,8 +159,7 @@ Sheet alarms_sheet(const Call& call) {
   for (const EpochNote& note : call.sources.history->notes(asked)) {
     if (note.alarms || call.sources.history->is_skipped(note.epoch)) examined.push_back(note);
     if (!note.alarms || !period.fits_date_of(note.epoch)) continue;
-    for (const AlarmNote& alarm : *note.alarms) {
-      if (!is_among(countries, alarm.country)) continue;
+    for (const AlarmNote& alarm : alarms_among(call, countries, note)) {
       sheet.rows.push_back(
           {note.epoch, utc_text(note.closed_at), alarm.country.text(), alarm.signs.text(), alarm.relays});
     }
@@ -175,8 +199,7 @@ Sheet alarmed_relays_sheet(const Call& call) {
   Sheet sheet{
       {{"epoch", epoch}, {"closed_at", utc_text(statement.closed_at)}, {"behind", asks_for_outdated_held(call)}},
       {"epoch", "id", "claimed_country", "claimed_lat", "claimed_lon", "signs"}};
-  for (const Alarm& alarm : alarms) {
-    if (!is_among(countries, alarm.country)) continue;
+  for (const Alarm& alarm : among(countries, alarms)) {
     for (const auto& [id, claimed, signs] : alarm.relays) {
       sheet.rows.push_back({epoch, id, alarm.country.text(), degrees(claimed.latitude_tenths),
                             degrees(claimed.longitude_tenths), signs.text()});

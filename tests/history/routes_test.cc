@@ -281,6 +281,17 @@ TEST_F(HistoryRoutes, AnAlarmWhoseRelaysWereLostIsNotAnEmptyList) {
   EXPECT_THAT(*ask().body, HasSubstr("does not keep the alarms' relays"));
 }
 
+TEST_F(HistoryRoutes, AnAlarmOfTheUnionLeavesOutThoseWhoClaimAStateInATerritory) {
+  serve({{"ada", "vvv"}});
+  const history::Alarm::Listed nuuk{"nuuk", {642, -517}};
+  index->add_alarms({2}, {history::Alarm{{{'D', 'K'}}, {nuuk}}});
+  index->add_alarms({3}, {history::Alarm{{{'D', 'K'}}, {{"copenhagen", {557, 126}}, nuuk}}});
+  EXPECT_THAT(column("history/alarms.json?country=DK", "relays"), ElementsAre(1, 2));
+  EXPECT_THAT(column("history/alarms.json?country=@eu", "relays"), ElementsAre(1));
+  EXPECT_THAT(column("history/epochs.json?country=@eu&from=2", "alarms"), ElementsAre(0, 1));
+  EXPECT_THAT(column("epochs/3/alarms.json?country=@eu", "id"), ElementsAre("copenhagen"));
+}
+
 TEST_F(HistoryRoutes, AHistoryThatIsStuckIsBehindAndATrouble) {
   serve({{"ada", "vvv"}});
   node.view.epoch = {5};
