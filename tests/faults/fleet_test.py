@@ -11,6 +11,7 @@ import threading
 import unittest
 import urllib.request
 
+from known_bugs import known_bug, promise
 from network import PATIENCE_S, PROGRAM, ROOT, NetworkTest, attempt, need, run
 
 MONITOR_PORT, WATCH_PORT = 7403, 7404
@@ -209,6 +210,26 @@ class FleetTest(NetworkTest):
         machine.start()
         need(lambda: problem(as_run.replace(last_row, "")) == "", "the machine to be well with a relay that leaves")
         self.assertIn('leaving, though the inventory has it: "n1r3"', problem(as_run))
+
+    @known_bug("a-killed-init-leaves-a-moved-key")
+    def test_a_moved_key_leaves_its_old_folder_though_the_first_run_is_killed(self):
+        inventory, own_name = self.folder / "fleet.csv", self.folder / "nodes/a/own-name"
+        init = [PROGRAM, "init", "--fleet", inventory, "--dir", self.folder / "nodes", "--network", "trial", "--force"]
+
+        def put_it_on(machine):
+            rows = [f"{name},r{n},192.0.2.{ord(name)},DE,50.1,8.7\n" for n, name in enumerate(("a", "b", machine))]
+            inventory.write_text("machine,id,address,country,lat,lon\n" + "".join(rows))
+
+        put_it_on("a")
+        run(*init)
+        (own_name.parent / "keys/r2.key").rename(own_name)
+        settings = own_name.with_name("node.toml")
+        settings.write_text(settings.read_text().replace("keys/r2.key", own_name.name))
+        put_it_on("b")
+        killing = ["strace", "-o", "/dev/null", "-P", own_name, "-e", "inject=?unlink,unlinkat:signal=KILL"]
+        self.assertEqual(attempt(*killing, *init).returncode, -signal.SIGKILL)
+        run(*init)
+        promise(not own_name.exists(), "the key is in both folders")
 
     def test_a_stall_is_told_and_so_is_its_end(self):
         machines = self.launch_fleet(4, 1, "--valid-epochs", 1000, epoch_seconds=4)

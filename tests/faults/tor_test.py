@@ -14,7 +14,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from known_bugs import promise
+from known_bugs import known_bug, promise
 from mirrors import DAY_S, MirrorsTest
 from network import PROGRAM, attempt, need, run, until
 from private_tor import OR_PORT, PrivateTor, TorClient
@@ -31,6 +31,12 @@ def restricted(hop, purpose, path):
     if len(path) == 1 or (hop == "exit" and not purpose.startswith(("GENERAL", "CONFLUX"))):
         return []
     return {"entry": path[:1], "middle": path[1:-1], "exit": path[-1:]}[hop]
+
+
+def excludes_every_exit(tor):
+    """A followed fragment leaves real routers in ExitNodes, so only this closes the hop."""
+    excluded = tor.option("ExcludeExitNodes")
+    return "0.0.0.0/0" in excluded and "accept" not in excluded
 
 
 def side_by_side(work, cases):
@@ -164,6 +170,7 @@ class TorTest(MirrorsTest):
                 first = int(Path(f"/proc/{pid}/stat").read_text().split()[3])
                 os.kill(pid if name == "ended" else first, signal.SIGTERM)
                 self.assertEqual((follower.wait(60), CLOSED in tor.option("ExitNodes")), (0, True), name)
+                self.assertTrue(excludes_every_exit(tor), name)
             elif name != "edited":
                 os.kill(pid, signal.SIGKILL if name.endswith("killed") else signal.SIGSTOP)
                 self.assertEqual(tor.process.wait(60), 0, name)
@@ -222,6 +229,17 @@ class TorTest(MirrorsTest):
         tor.reach(self.onion_of("exits"), self.port, "")
         self.assertFalse(any(tor.reaches(host, self.port, "", 3) for host in ("127.0.0.1", "pinned.example")))
 
+    @known_bug("a-controller-opens-a-stopped-followers-exits")
+    def test_exits_stay_closed_after_a_stop_though_a_controller_sets_its_own_exclusion(self):
+        self.start_network(1)
+        tor, follower = self.followed_tor("exits")
+        tor.reach("127.0.0.1", self.port, "")
+        follower.terminate()
+        follower.wait()
+        self.assertTrue(excludes_every_exit(tor))
+        self.assertIn("250 OK\n250 OK", tor.ask(f"SETCONF ExcludeExitNodes={'A' * 40}"))
+        promise(not until(lambda: tor.reaches("127.0.0.1", self.port), 300), "a stream left with no list")
+
     def test_a_fragment_closes_exits_whatever_becomes_of_its_exclusion_and_an_onion_service_starts(self):
         self.start_network(3)
         self.fetch("--format", "torrc", "--out", self.folder / "exits.conf")
@@ -260,6 +278,7 @@ class TorTest(MirrorsTest):
         few, _ = self.followed_tor("few", "--least-count", "2", settings=f"ExcludeExitNodes {','.join(routers[1:])}\n")
         self.await_words("few", "by --hop as Tor's ExcludeExitNodes leaves them out")
         self.assertIn(CLOSED, few.option("ExitNodes"))
+        self.assertTrue(excludes_every_exit(few))
 
     def test_a_follower_takes_no_tor_whose_settings_lead_around_the_list(self):
         for place, (hop, line, words) in enumerate(
@@ -302,6 +321,26 @@ class TorTest(MirrorsTest):
             tor.reach("127.0.0.1", self.port, "")
         through_tor = ["--proxy", f"socks5h://127.0.0.1:{tor.socks_port}"]
         need(lambda: self.audit(*self.command("--from", self.honest, *through_tor)).returncode == 0, "a single run")
+
+    @known_bug("safesocks-refuses-an-ipv6-mirror")
+    def test_a_tor_with_safesocks_takes_a_stream_to_either_kind_of_address(self):
+        self.start_network(1)
+        tor = self.network.client("safe", "SafeSocks 1\n__LeaveStreamsUnattached 1\n")  # So it needs no exit.
+        need(lambda: tor.ask("GETINFO version"), "Tor")
+
+        def holds(address):
+            return address.strip("[]") in tor.ask("GETINFO stream-status")
+
+        def takes(address):
+            words = self.command("--from", f"http://{address}", "--proxy", f"socks5h://127.0.0.1:{tor.socks_port}")
+            with subprocess.Popen([PROGRAM, *words], env=self.environment) as fetch:
+                until(lambda: fetch.poll() is not None or holds(address), 60)
+                was_held = holds(address)
+                fetch.kill()
+                return was_held
+
+        self.assertTrue(takes("192.0.2.9"))
+        promise(takes("[2001:db8::9]"), "Tor refused the mirror's IPv6 address")
 
     def test_two_followers_share_a_tor_through_its_reloads(self):
         self.start_network()

@@ -9,6 +9,7 @@
 #include "store/index_file.h"
 #include "tests/history/made_up_log.h"
 #include "tests/support/fixtures.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -36,6 +37,29 @@ TEST(Tallies, LeaveOutThoseWhoClaimAStateInATerritory) {
   };
   EXPECT_EQ(verified_without({{'F', 'O'}}), 1U);
   EXPECT_EQ(verified_without({{'G', 'L'}}), 0U);
+}
+
+// Release 0.5.0 filed under the same keys, wherever the point of a claim was.
+TEST(Tallies, ThatAnEarlierReleaseFiledLeaveOutTerritoriesToo) {
+  MadeUpLog log(MadeUpLog::Letters{{"nuuk", "m"}});
+  const auto filed_for = [&](Position point) {
+    log.moved = {{{'D', 'K'}}, point};
+    auto store = std::make_unique<MemoryArchive>();
+    const MemoryArchive& kept = *store;
+    Index index(std::move(store));
+    EXPECT_TRUE(log.update(index));
+    return kept.values;
+  };
+  const auto in_copenhagen = filed_for({557, 126});
+  auto earlier = std::make_unique<MemoryArchive>();
+  earlier->values = filed_for({642, -517});
+  ASSERT_EQ(std::erase_if(earlier->values, [&](const auto& entry) { return !in_copenhagen.contains(entry.first); }),
+            1U);
+  Index index(std::move(earlier));
+  ASSERT_TRUE(log.update(index));
+  const Country greenland{{'G', 'L'}};
+  KNOWN_BUG("old-counts-put-territories-in-the-union",
+            index.tallies({log.moved.country}, index.notes({{}, log.end()}), {greenland}).at(0).verified == 0);
 }
 
 TEST(Spells, GoBackToTheirStartOrSayWhereTheRecordEnds) {
