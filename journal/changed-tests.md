@@ -373,3 +373,45 @@ These changes to the simulator's checker were judged by reading.
 
 `faults.directory_feed.an_unchanged_edition…` counted the bytes of every poll from before the edition was signed, so its result went by the machine's speed. It now signs first and counts from the publication, with the same bound.
 A second model found it as strict, but for the order in which `directory` writes its two files, which only a race had checked. That model also found the section on two networks true to its diff.
+
+## From b1dc2578 to the next release
+
+A model that wrote none of these changes judged them by reading their diffs.
+
+| Change | Judgement |
+|---|---|
+| `Ration.AHeldRequestThatThrows…` no longer demands that a failed read for a peer stops the node | Right: that was the bug. It now demands that no link closes, and that `bad_alloc` stops the node. `LaterFailure.OfTheNodesOwnDiskStopsIt` has the node's own reads. |
+| `block_fetch_test` passes the seats, and `client/restart_test` a `Need` in place of a deadline | As strict. Only arguments changed. |
+| The fuzzers' history draws its tickets from a seed | As strict, and now the same in every run. A node that starts afresh now fails a run too. |
+| `check_audit` and `apps_test` have more assertions, `tor_consensus_test` expects the ports, and the API's schemas demand more fields | Stricter |
+| `faults.tor.each_hop…` waits for both marks side by side | Stricter. The old wait was true at once for a lone entry. |
+| `faults.tor.a_follower_behind…` makes streams wait by `MiddleNodes` | As strict. It resets that before the streams that the follower must hold. |
+| `apps_test` puts the mirror beyond loopback for its proxy variable | Looser on purpose, since loopback is now exempt from proxies. `interfaces_test` has both cases. |
+| `FollowerTest.DoesNotKeepAnOlderVerdict…` expects the later verdict, and the failure | Another behaviour, checked as strictly. The older verdict still fails it. |
+| A preflight also allows `Authorization`, and the crate's test of redirects has a case for https | As strict. The old cases stay. The new one shows only that https is tried. |
+| The verifier's test takes any `valid_until` that is not empty | As strict on the old columns. `choice_test` checks the new one's value. |
+| `lab/history/ledger.py` takes a vast circle or none from a released client | Slightly looser, since 0.4.0 shows it and 0.5.0 does not. This build is held to one form. |
+
+Other models, which wrote none of these either, judged the rest.
+
+| Change | Judgement |
+|---|---|
+| Three checks in `tor_test` took a mark in `ExitNodes` for a closed hop, which it no longer shows | **Looser without need,** though their text was the same. Streams back one of them up. The other two now also demand that every exit is excluded. |
+| Latecomers, clients of both releases, the backup, the halt after a switch and the client from a checkpoint run beside 0.5.0, and no longer beside 0.4.0 | Looser, since the code still serves 0.4.0 |
+| The outside check and `lab/history` play the switch from 5 to 6 | The one from 4 to 5 now meets faults only in `restart-at-switch`. |
+| The attacks play version 6, and no longer 5 | Digests pin version 5. |
+| The script of the slow decline loses 55% of the relays in 22 epochs | No safe rule could follow that. |
+
+### Version 6's rule
+
+One model judged f2bb8bc8 and 7516c15a, and ran the seven scenarios to see which check fails in each. No change admits a liar: every new failure is a check on the honest, no bound on liars rose, and no test was deleted. It agreed with the trade, since a false `verified` endangers clients and a refusal does not.
+
+| Passing test that became an expected failure | Was the mended bug worse? |
+|---|---|
+| `Movers.OneAloneDoesNotCostItsTownItsVerdicts`, `LongFault.DoesNotLeaveTheTownToALiarWhoSlept` | Yes. Each has a true twin, and errs safely, though one key sets it off. |
+| `Outage.OfAWholeTownDoesNotHandItToOneWhomItKeptOut`, and one more check of `Renumbering.OfAllATownsWitnessesDoesNotHandItToLiars` | Yes, the first narrowly. But the town is now refused before the fault, so their checks on the liar no longer test what their names say. |
+| `LongFault.EndsThoughLiarsDisputedTheTownMeanwhile` | Yes, but the refusal outlasts the attack by a day. |
+| `Adversary.TwoDissentersInEachTownDoNotRefuseAContinent` | Yes, at 69% against a bar of 70. At its request, it now has a floor of 65. |
+| `SlowLines.ThatShowOnlyInTheirTownDoNotRefuseIt` | **Not as it was filed,** under liars. It has no attacker. |
+
+It agreed with four lower floors for the honest in the arena: `spread` from 94.0 to 93.7%, `late-movers` from 94.7 to 94.6%, a region's outage from 92.3 to 91.9%, and `thin` from 95 to 94.3%. It found **no need shown** for `shunning`, from 95 to 90.9%. Those last two had kept the promise.
