@@ -401,6 +401,10 @@ Other models, which wrote none of these either, judged the rest.
 | The outside check and `lab/history` play the switch from 5 to 6 | The one from 4 to 5 now meets faults only in `restart-at-switch`. |
 | The attacks play version 6, and no longer 5 | Digests pin version 5. |
 | The script of the slow decline loses 55% of the relays in 22 epochs | No safe rule could follow that. |
+| `restart_trial` demands an orphan's seal of a follower, however old | Stricter |
+| The simulator lets a node pass endorsements on without a floor | Slightly looser. Once anybody has sent an endorsement, a second store that signs it without its floor goes unnoticed. |
+| In d004ccdd, a paused node of the simulator must name its cause, where it had to say "restart" | Looser in two ways, and its author was asked to tighten it |
+| `guides_test` uses the rehearsal's port, and the tests of renewal have one more case | As strict |
 
 ### Version 6's rule
 
