@@ -3,7 +3,7 @@
 Each page records one design decision: the problem, every option that was tried with its numbers, and what failed. A folder of the same name has the code of the options that lost.
 A page's figures are those of its day. [The manual](../README.md#manual) has the current ones.
 
-[bugs/](bugs/) has a file for each bug, with its status. [The known issues](../README.md#known-issues) list the open ones.
+[bugs/](bugs/) has a file for each bug, with its status. [The known issues](../README.md#known-issues) list the open ones, and [leads.md](leads.md) what is only suspected.
 
 ## Decisions that stand
 

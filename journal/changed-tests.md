@@ -403,7 +403,7 @@ Other models, which wrote none of these either, judged the rest.
 | The script of the slow decline loses 55% of the relays in 22 epochs | No safe rule could follow that. |
 | `restart_trial` demands an orphan's seal of a follower, however old | Stricter |
 | The simulator lets a node pass endorsements on without a floor | Slightly looser. Once anybody has sent an endorsement, a second store that signs it without its floor goes unnoticed. |
-| In d004ccdd, a paused node of the simulator must name its cause, where it had to say "restart" | Looser in two ways, and its author was asked to tighten it |
+| In d004ccdd, a paused node of the simulator must name its cause, where it had to say "restart" | It was looser in two ways. It again demands words for a lack of pledges, and decides by itself whether a restart is possible. |
 | `guides_test` uses the rehearsal's port, and the tests of renewal have one more case | As strict |
 
 ### Version 6's rule

@@ -69,7 +69,8 @@ bool Simulation::progresses_until(const std::function<bool()>& holds, Time at_mo
     if (!machine->is_running() || machine->view().seats.empty()) continue;
     const NodeView view = machine->view();
     const bool can_restart = view.rules >= RuleVersion{5} && view.epoch != Epoch{0};
-    demand(view.is_paused || (view.restart.lacks_pledges && view.waits_because.contains("pledged")), "Pause: node {} does not say why it waits", machine->host);
+    demand(view.is_paused || (view.restart.lacks_pledges && view.waits_because.contains("pledged")),
+           "Pause: node {} does not say why it waits", machine->host);
     demand(!view.is_paused || view.waits_because.contains("until a restart") == can_restart,
            "Pause: node {} is wrong about whether a restart can end it", machine->host);
   }

@@ -1,0 +1,44 @@
+# Leads that nobody has followed
+
+Models that tested release 0.5.0, and the mends since, left these. Each was seen once or only read, so none is a recorded bug yet. Take one off when it is mended, recorded or shown harmless.
+
+## The log and nodes
+
+- 5,500 joins among 80,000 relays sealed in 5 to 10 s in three runs, but in 13.7 s in a fourth, on shared cores. That one probably lost a view.
+- Colluding seats may fill their lists with changes that do not exist.
+- A node that restarts in the last three minutes, and has missed the end of probing, signs no report and gives no warning.
+- A posted report makes its relay's node say that another node runs its key.
+- A key that the log's SQLite index has lost reads as absent, and not as damage. The history's file has a check for that.
+- `--recover` may fail for good if `stamp/` cannot be listed. An archive passes a verdict over for good after one failed read, and so does a rebuild of the history.
+- A partner answers 128 questions an epoch, so a third start within the hour may get no answers. A restart also forgets which nonces were answered.
+- A syncing node checks one old handover again for each copy in a reply, at about 0.4 s a message. A peer's pushed table with a true seal can cost it 60 MiB and 250,000 rows.
+- The rests in `sync/ration.cc` last up to 20 minutes, where recovery is promised in two. `TimedClose` runs only after a day of uptime, which no real test has.
+- After every `fcntl` had failed for 4 s, a node twice answered nothing for 25 s.
+- A restart that maintainers force may skip 32 terms, which makes every silence look that much longer to [the lapses](lapsing-places.md).
+
+## Clients
+
+- A restart costs each client about 1.8 MB, in place of 11 KB. That is more than the recommended mirrors' caps.
+- After a restart of two attempts, a pinned host that serves the first one's empty epoch may stop a renewal.
+- In a renewal a slow clock gives `CHECKPOINT_TOO_OLD`. A clock that is 29 days fast deletes other apps' default states.
+- `a.co.uk` and `b.co.uk` count as one domain. Nothing checks CORS at a key's URL. Behind nginx all clients share one ration.
+- A throttled tab may never find a silent source overdue. Browsers tell mirrors their `User-Agent` and the app's `Origin`.
+- A controller that keeps resetting Tor's exclusions beside a running follower got 6 streams of 283 out of the list.
+- A follower that stops behind its own Tor leaves visits to onion services hanging too.
+- Node's guard against stacked codings matches the URL's path, so a gateway's encoded URL escapes it. Only Node 20 was tried.
+- The table of cases for every interface lacks browsers, clocks, restarts and shared states.
+
+## Tools
+
+- `recompute --data` replays only the last unbroken run of epochs, and says so only in its progress.
+- Under `--trusted`, untrusted probes decide which addresses of a name are rare.
+- `watch` tells of a partial loss after over three hours if an incomplete epoch follows it.
+- The list of the dead only grows, so a relay that returns stays excluded until somebody edits it.
+
+## The rule
+
+[rule-6.md](rule-6.md) has its next steps. Beyond those, nobody has played a garrison that joins during the week of notice, and so is among the elders at the switch.
+
+## Never tried
+
+Real power cuts and syncs that drop data; added delay and random loss; systemd and containers; Firefox and Safari; Tor 0.4.8, bridges and a consensus of thousands; real Atlas files; survivors of a stall that only dial out.
