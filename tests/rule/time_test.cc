@@ -76,6 +76,20 @@ TEST(Turnover, LeavesASmallTownVerifiedThoughNoFounderIsLeft) {
   KNOWN_BUG("turnover-wears-the-verdict-down", toy.verified(Toy::Relays(first, first + 3)) == 3);
 }
 
+TEST(Turnover, LetsNoOldColluderDisownItsYoungTown) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(1, kNewYork);
+  toy.play();
+  const auto young = toy.add_honest(20, kNewYork);
+  toy.play(6);
+  ASSERT_EQ(toy.verified(young), 20);
+  toy.tamper = [](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    return from == 0 && to > 3 ? RoundTrip::of(Milliseconds{40}) : time;
+  };
+  toy.play(3);
+  KNOWN_BUG("old-colluders-disown-a-young-town", toy.verified(young) == 20);
+}
+
 // As the two switches leave witnesses whom version 4 refused in its last epoch.
 void strand(Toy& toy, Toy::Relays some) {
   for (const std::uint32_t relay : some) {

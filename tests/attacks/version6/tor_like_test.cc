@@ -99,6 +99,30 @@ TEST(TorLike, LoneNewcomersDoNotTakeEmptyPlaces) {
   EXPECT_LE(most_accepted(world, world.network.after(honest), 24, 5), kMostFalseAccepted);
 }
 
+// Two founders claim each of ten empty places from a far hub. They hand their tight anchors down, but must not their
+// trust.
+TEST(TorLike, LyingFoundersCarryNoFarNewcomersIntoEmptyPlaces) {
+  TorLike world;
+  world.add_volunteers();
+  std::vector<TorLike::Place> claims;
+  for (TorLike::Place place = 0; place < world.places() && claims.size() < 10; ++place) {
+    const auto is_near = [&](TorLike::Place claim) { return world.km(claim, place) <= 300; };
+    if (world.honest_within(place, 500) == 0 && std::ranges::none_of(claims, is_near)) claims.push_back(place);
+  }
+  ASSERT_EQ(claims.size(), 10);
+  const auto add_one_to_each = [&] {
+    for (const TorLike::Place claim : claims) world.add_colluder(claim, world.host_for(claim));
+  };
+  add_one_to_each();
+  add_one_to_each();
+  const Relays founders = world.network.all();
+  for (int epoch = 0; epoch < 24; ++epoch) {
+    world.play(world.imitation(0));
+    add_one_to_each();
+  }
+  EXPECT_LE(most_accepted(world, world.network.after(founders), 6, 0), kMostFalseAccepted);
+}
+
 TEST(TorLike, NewcomersDoNotPassForSlowLinesByComingAFewAtATime) {
   constexpr int kJoiningEpochs = 45;
   TorLike world;
