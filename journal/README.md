@@ -114,6 +114,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 ### Testing
 
+- [fuzzing-conversations](fuzzing-conversations.md): Drive the real protocol from a faulty seat, and how seldom that finds the old crash.
 - [simulator](simulator.md): The real protocol on a seeded network, clock and disk.
 - [model-check](model-check.md): Exhaustive models, and fuzzers.
 - [outside-check](outside-check.md): Holding the real programs against the manual, and what that found in version 3.

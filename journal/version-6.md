@@ -26,3 +26,20 @@ It spends one notice, a week by default, under version 5 and that switch's fault
 ## Earlier releases in CI
 
 The last release is 0.5.0, which is tried on both versions 4 and 5. Release 0.4.0 is still built, since only it takes an older network to version 4.
+
+## The whole epoch, beside release 0.5.0
+
+Each commit ran three times in turn, alone on 32 cores. 40166566 has the mends of the proof, the budgets and the leader's drafts.
+
+```sh
+build/driftway-lab run --relays 9000 --nodes 24 --uneven --epochs 1 --epoch-seconds 45 --warm-up-seconds 12 \
+  --deadline-seconds 45 --family spread --seed 11 --least-verified 0 --most-accepted 1 --out FOLDER
+```
+
+| | b1dc2578 | 40166566 |
+|---|---|---|
+| CPU of the whole run, s | 777, 760, 771 | 789, 814, 819 |
+| The median node's peak memory, MB | 95, 95, 95 | 99, 99, 100 |
+| Honest verified, % | 96.9, 97.0, 96.4 | 96.6, 95.9, 96.6 |
+
+Neither accepted any of the 1,364 false claims. So the mends cost about 5% more CPU and 4 MB.
