@@ -37,6 +37,6 @@ The moves were shaped with that crash in mind. We counted how many inputs of the
 
 ## On the mended code
 
-Two cores under ASan and UBSan found nothing in their first 60,000 conversations, which took 43 and 35 minutes. The first core ran the moves from before the last change that was kept. CI runs 500 fixed conversations, and ten seconds of the fuzzer.
+Four runs under ASan and UBSan, of 60, 50, 17 and 17 minutes on one core each, found nothing in 112,000 conversations. The longest had the moves from before the last change that was kept, and all lacked the last mends. CI runs 500 fixed conversations, and ten seconds of the fuzzer.
 
 It has six relays, so it reaches no block of many pieces of reports and no state of many pages. It leaves out version 4 and TCP.

@@ -42,4 +42,6 @@ build/driftway-lab run --relays 9000 --nodes 24 --uneven --epochs 1 --epoch-seco
 | The median node's peak memory, MB | 95, 95, 95 | 99, 99, 100 |
 | Honest verified, % | 96.9, 97.0, 96.4 | 96.6, 95.9, 96.6 |
 
-Neither accepted any of the 1,364 false claims. So the mends cost about 5% more CPU and 4 MB.
+Neither accepted any of the 1,364 false claims.
+Three more runs of each, with seed 12 and epochs of 36 s, gave the wait from the close at 99%: 1.07, 1.17 and 1.14 s before, and 1.24, 1.43 and 1.04 s after. Their CPU did not differ, and both verified 94.7 to 95.1%.
+So the mends cost 4 to 7 MB and up to 5% of CPU. The wait may be a little longer, though the ranges overlap.
