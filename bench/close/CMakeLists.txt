@@ -12,3 +12,7 @@ target_link_options(close_bench PRIVATE ${symbols})
 
 add_test(NAME CloseBench.ASpoiledEpochIsSealedByAll COMMAND close_bench --relays 1000 --nodes 150 --seats 16 --spoiled --threads 2)
 set_tests_properties(CloseBench.ASpoiledEpochIsSealedByAll PROPERTIES LABELS timeless)
+add_test(NAME CloseBench.WhatComesAtTheCutoffIsSealedByAll
+         COMMAND close_bench --relays 1000 --nodes 150 --seats 16 --spoiled --doubles both-late --late-reports 20
+                 --joins 300 --other-changes 128 --threads 2)
+set_tests_properties(CloseBench.WhatComesAtTheCutoffIsSealedByAll PROPERTIES LABELS timeless)

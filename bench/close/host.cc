@@ -24,9 +24,17 @@ std::vector<std::string> names_of(std::type_identity<std::variant<Kinds...>> /*v
   return {unqualified(boost::core::demangle(typeid(Kinds).name()))...};
 }
 
-const std::string& kind_of(const Bytes& message) {
+std::string kind_of(const Bytes& message) {
   static const std::vector<std::string> kNames = names_of(std::type_identity<Message>());
-  return kNames.at(message.front());
+  constexpr std::array kItems{"reports",        "dealings",       "lists",         "changes",        "nonces",
+                              "proposals",      "notarize votes", "nullify votes", "finalize votes", "notarizations",
+                              "nullifications", "openings",       "endorsements",  "pledges"};
+  const std::string& name = kNames.at(message.front());
+  if (name != "Items") return name;
+  Reader reader(ByteView(message).subspan(1));
+  reader.get<Epoch>();
+  const auto kind = std::to_underlying(reader.get<Kind>());
+  return kind < kItems.size() ? fmt::format("Items: {}", kItems.at(kind)) : fmt::format("Items: kind {}", kind);
 }
 
 // A colluder offers everything, and asks for all that an honest node would.
@@ -63,6 +71,20 @@ Host::Host(std::uint32_t number, Eve& eve, const Plan& plan, std::deque<Host>& a
     protocol_ = make_protocol(eve_.context->network, site.settings, eve_.directory, *this, entropy);
     take(Tick{});
   });
+  for (const Arrival& arrival : site.arrivals) post(*this, kClose + arrival.since_close, [&] { let_in(arrival); });
+}
+
+void Host::let_in(const Arrival& arrival) {
+  if (const auto* report = std::get_if<Submitted>(&arrival.what)) return take(*report);
+  const auto& both = std::get<std::array<Items, 2>>(arrival.what);
+  const std::array messages{std::make_shared<const Bytes>(encode(Message(both[0]))),
+                            std::make_shared<const Bytes>(encode(Message(both[1])))};
+  for (const auto& [link, end] : ends_) send(link, messages.at(dice_.below(2)));
+}
+
+bool Host::withholds(const Bytes& message) const {
+  if (site.fate == Fate::kNamesPhantoms) return kind_of(message) == "Items: changes";
+  return site.fate == Fate::kColludes && now_ >= kClose && !colluders_send(kind_of(message), plan_);
 }
 
 std::optional<Bytes> Host::get(const Key& key) const {
@@ -147,10 +169,10 @@ void Host::begin_step() {
   add_to("messages sent", static_cast<double>(effects_.sends.size()));
 }
 
-// No node starts again, and each serves the block from its memory. So those two tables are not kept.
+// No node starts again, and each serves the block from its memory. So only the first keeps it, for the report.
 void Host::store(std::vector<Write> writes) {
-  std::erase_if(writes, [](const Write& write) {
-    return write.key.table == Table::kJournal || write.key.table == Table::kBlock;
+  std::erase_if(writes, [this](const Write& write) {
+    return write.key.table == Table::kJournal || (write.key.table == Table::kBlock && this != &all_.front());
   });
   site.store.commit(writes);
 }
@@ -162,7 +184,9 @@ void Host::end_step() {
   if (!effects.sends.empty() || !effects.closes.empty()) {
     post(*this, std::max(now_, synced_at_),
          [this, sends = std::move(effects.sends), closes = std::move(effects.closes)] {
-           for (const auto& [link, message] : sends) send(link, message);
+           for (const auto& [link, message] : sends) {
+             if (!withholds(*message)) send(link, message);
+           }
            for (const LinkId link : closes) send(link, nullptr);
          });
   }
@@ -176,7 +200,8 @@ void Host::end_step() {
 }
 
 void Host::add_to(std::string_view amount, double more) {
-  if (now_ >= kClose && !reading.sealed_at) reading.amounts[std::string(amount)] += more;
+  if (is_measuring()) reading.amounts[std::string(amount)] += more;
+  if (now_ < kClose && site.is_member) reading.amounts[fmt::format("before, {}", amount)] += more;
 }
 
 Nanoseconds Host::delay_to(const Host& other) {
@@ -209,10 +234,11 @@ void Host::send(LinkId link, Shared message) {
   if (end == ends_.end()) return;
   Host& far = *end->second.far;
   std::size_t bytes = message ? message->size() : 0;
-  if (message && now_ >= kClose) {
-    if (site.fate == Fate::kColludes && !colluders_send(kind_of(*message), plan_)) return;
-    add_to("KB sent of " + kind_of(*message), static_cast<double>(bytes) / kKilobyte);
-    add_to("KB sent", static_cast<double>(bytes) / kKilobyte);
+  add_to("KB sent", static_cast<double>(bytes) / kKilobyte);
+  if (message && is_measuring()) {
+    Traffic& traffic = reading.traffic[kind_of(*message)];
+    traffic.messages_out += 1;
+    traffic.bytes_out += static_cast<double>(bytes);
   }
   for (; bytes > kBurstBytes; bytes -= kBurstBytes) carry(link, far, kBurstBytes, std::nullopt);
   carry(link, far, bytes, std::move(message));
@@ -245,6 +271,12 @@ void Host::feed(Lane& lane) {
 
 void Host::receive(LinkId link, const Shared& message) {
   if (!ends_.contains(link)) return;
+  if (message && is_measuring()) {
+    Traffic& traffic = reading.traffic[kind_of(*message)];
+    traffic.messages_in += 1;
+    traffic.bytes_in += static_cast<double>(message->size());
+    add_to("KB received", static_cast<double>(message->size()) / kKilobyte);
+  }
   if (message) return take(Received{link, *message});
   ends_.erase(link);
   take(LinkClosed{link});

@@ -18,12 +18,20 @@ namespace driftway::bench {
 inline constexpr Milliseconds kLeastDelay{10};
 inline constexpr FineTime kClose{std::chrono::hours{1}};
 
+struct Traffic {
+  double messages_out = 0;
+  double bytes_out = 0;
+  double messages_in = 0;
+  double bytes_in = 0;
+};
+
 // What a host did from the close on.
 struct Reading {
   std::optional<FineTime> serves_at;  // Clients can fetch the verdict.
   std::optional<FineTime> sealed_at;  // It has also judged the block itself.
   std::string log;
-  std::map<std::string, double> amounts;  // Until it has sealed.
+  std::map<std::string, double> amounts;   // Until it has sealed.
+  std::map<std::string, Traffic> traffic;  // Likewise, by kind.
 };
 
 class Host final : private Archive {
@@ -65,6 +73,9 @@ class Host final : private Archive {
   void end_step();
   void store(std::vector<Write> writes);
   void add_to(std::string_view amount, double more);
+  bool is_measuring() const { return now_ >= kClose && !reading.sealed_at; }
+  void let_in(const Arrival& arrival);
+  bool withholds(const Bytes& message) const;
   void dial(const Endpoint& endpoint);
   void send(LinkId link, Shared message);
   void carry(LinkId link, Host& far, std::size_t bytes, std::optional<Shared> completed);

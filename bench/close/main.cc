@@ -59,12 +59,44 @@ void print_row(std::string_view label, std::vector<double> sample) {
   const std::size_t nodes = sample.size();
   const double mean = std::reduce(sample.begin(), sample.end()) / static_cast<double>(nodes);
   const Spread spread = Spread::of(std::move(sample));
-  fmt::print("{:40}{:6}{:9.2f}{:9.2f}{:9.2f}{:9.2f}\n", label, nodes, mean, spread.median, spread.percentile_99,
+  fmt::print("{:44}{:6}{:9.2f}{:9.2f}{:9.2f}{:9.2f}\n", label, nodes, mean, spread.median, spread.percentile_99,
              spread.worst);
 }
 
 double seconds_to(std::optional<FineTime> time) {
   return time ? std::chrono::duration<double>(*time - kClose).count() : std::numeric_limits<double>::infinity();
+}
+
+void print_traffic(const std::deque<Host>& hosts, bool of_members) {
+  std::map<std::string, Traffic> sums;
+  std::map<std::string, double> most_out;
+  double nodes = 0;
+  for (const Host& host : hosts) {
+    if (!counts(host) || host.site.is_member != of_members) continue;
+    nodes += 1;
+    for (const auto& [kind, traffic] : host.reading.traffic) {
+      Traffic& sum = sums[kind];
+      sum = {sum.messages_out + traffic.messages_out, sum.bytes_out + traffic.bytes_out,
+             sum.messages_in + traffic.messages_in, sum.bytes_in + traffic.bytes_in};
+      most_out[kind] = std::max(most_out[kind], traffic.bytes_out);
+    }
+  }
+  fmt::print("{:28}{:>10}{:>10}{:>10}{:>10}{:>14}\n", of_members ? "a mean member" : "a mean node without a seat",
+             "sends", "KB", "receives", "KB", "most KB sent");
+  for (const auto& [kind, sum] : sums) {
+    fmt::print("  {:26}{:10.1f}{:10.1f}{:10.1f}{:10.1f}{:14.1f}\n", kind, sum.messages_out / nodes,
+               sum.bytes_out / nodes / std::kilo::num, sum.messages_in / nodes, sum.bytes_in / nodes / std::kilo::num,
+               most_out[kind] / std::kilo::num);
+  }
+}
+
+void print_block(const Host& keeper, Epoch epoch) {
+  const auto block = keeper.site.store.load<Block>(Table::kBlock, epoch);
+  if (!block) return;
+  const Body& body = block->body;
+  fmt::print("the block has {} KB, with {} reports, {} changes and {} KB of lists\n",
+             encode(*block).size() / std::kilo::num, body[Section::kReports].size(), body[Section::kChanges].size(),
+             encode(body[Section::kLists]).size() / std::kilo::num);
 }
 
 void report(const std::deque<Host>& hosts, const Eve& eve, const Options& options) {
@@ -89,14 +121,20 @@ void report(const std::deque<Host>& hosts, const Eve& eve, const Options& option
     if (const auto decision = host.site.store.load<Decision>(Table::kDecision, epoch))
       views.insert(decision->view.value);
   }
+  fmt::print("version {}, with {} members\n", options.plan.rules.value,
+             std::ranges::count(eve.sites, true, &Site::is_member));
+  print_block(hosts.front(), epoch);
   fmt::print("decided in view {}, and the first live leader's is {}\n", fmt::join(views, " and "),
              eve.first_view_of_a_live_leader().value);
-  fmt::print("{:40}{:>6}{:>9}{:>9}{:>9}{:>9}\n", "honest and running", "nodes", "mean", "median", "99%", "worst");
+  fmt::print("{:44}{:>6}{:>9}{:>9}{:>9}{:>9}\n", "honest and running", "nodes", "mean", "median", "99%", "worst");
   for (const auto& [label, sample] : samples) print_row(label, sample);
   for (const auto& [kind, nodes] : steps) fmt::print("{}", lab::profile_text(kind + ": ms to each step", nodes));
+  for (const bool of_members : {true, false}) print_traffic(hosts, of_members);
 }
 
 [[noreturn]] void measure(const Options& options) {
+  const Span& late = options.plan.late_span;
+  if (late.before_seconds + late.after_seconds < 0) throw Error("the time for late reports ends before it begins");
   loop_threads = options.threads;
   Eve eve(options.plan);
   share_work(eve, options.plan);
@@ -125,6 +163,23 @@ int main(int count, char** arguments) try {
   program.add_flag("--spoiled", plan.spoiled,
                    "15% sign two reports and deliver nothing, 3% are down, and the leader and 5% die at the close");
   program.add_flag("--colluders-list", plan.colluders_list, "They send their lists, and so are counted on");
+  using driftway::bench::Doubles;
+  const std::map<std::string, Doubles> doubles{
+      {"early", Doubles::kEarly}, {"second-late", Doubles::kSecondLate}, {"both-late", Doubles::kBothLate}};
+  program.add_option("--doubles", plan.doubles, "Whether their two reports come minutes before the close, or at it")
+      ->transform(CLI::CheckedTransformer(doubles));
+  const CLI::Range in_the_warm_up(-20.0, 20.0);
+  program.add_option("--doubles-before-seconds", plan.doubles_span.before_seconds)->check(CLI::Range(0.0, 20.0));
+  program.add_option("--late-reports", plan.late_reports, "They are handed to their nodes around the cutoff");
+  program.add_option("--late-before-seconds", plan.late_span.before_seconds, "Late reports and changes come from then")
+      ->check(in_the_warm_up);
+  program.add_option("--late-after-seconds", plan.late_span.after_seconds, "and until then")->check(in_the_warm_up);
+  program.add_option("--joins", plan.joins)->check(CLI::Range(0, 100'000));
+  program.add_option("--other-changes", plan.other_changes, "The quota is 1/32 of the relays");
+  program.add_option("--late-share-of-changes", plan.late_share_of_changes)->check(CLI::Range(0.0, 1.0));
+  program.add_option("--phantom-share", plan.phantom_share, "Of the members, which name changes that nobody can get")
+      ->check(CLI::Range(0.0, 0.25));
+  program.add_option("--rules", plan.rules.value)->check(CLI::Range(5, int{driftway::kNewestRules.value}));
   program.add_option("--line-mbit", plan.line_mbit)->check(CLI::Range(0.1, 1e4));
   program.add_option("--judging-seconds", plan.judging_seconds, "Of a core")->check(CLI::Range(0.0, 100.0));
   program.add_option("--message-us", plan.message_us, "Of a core, for each message sent or received")
