@@ -1,4 +1,4 @@
-// A layer's sums for several relays at once, in vector code. Every width of vector gives the same integers.
+// A layer's sums for several relays at once, in vector code. Every kernel gives the same integers.
 #pragma once
 
 #include <span>
@@ -18,12 +18,11 @@ struct alignas(64) Strip {
   std::array<std::array<std::int16_t, 2>, kOutputs> weights{};
 };
 
-// The widths of vector, in bytes, that this processor has, with the widest last.
-std::span<const std::size_t> vector_widths();
-
 // `inputs` is a Batch of Vectors, and `sums` one of arrays of std::int32_t.
-void multiply(std::span<const Strip> strips, std::span<const std::byte> inputs, std::span<std::byte> sums,
-              std::size_t vector_width);
+using Kernel = void (*)(std::span<const Strip> strips, std::span<const std::byte> inputs, std::span<std::byte> sums);
+
+// Those that this processor can run, with the fastest last.
+std::span<const Kernel> kernels();
 
 template <std::size_t In, std::size_t Out>
 class Matrix {
@@ -38,9 +37,9 @@ class Matrix {
     }
   }
 
-  Batch<Sums> times(const Batch<Vector<In>>& inputs, std::size_t vector_width = vector_widths().back()) const {
+  Batch<Sums> times(const Batch<Vector<In>>& inputs, Kernel kernel = kernels().back()) const {
     Batch<Sums> sums;
-    multiply(strips_, std::as_bytes(std::span(inputs)), std::as_writable_bytes(std::span(sums)), vector_width);
+    kernel(strips_, std::as_bytes(std::span(inputs)), std::as_writable_bytes(std::span(sums)));
     return sums;
   }
 

@@ -11,8 +11,8 @@ namespace {
 
 using fitted::Batch;
 using fitted::kBatch;
+using fitted::kernels;
 using fitted::Matrix;
-using fitted::vector_widths;
 
 // The first row and the first relay have the largest numbers that are allowed.
 template <std::size_t In, std::size_t Out>
@@ -27,19 +27,19 @@ void expect_plain_sums() {
   Batch<Vector<In>> inputs;
   fill(layer.rows);
   fill(inputs);
-  for (const std::size_t width : vector_widths()) {
-    const auto sums = Matrix(layer).times(inputs, width);
+  for (std::size_t kernel = 0; kernel < kernels().size(); ++kernel) {
+    const auto sums = Matrix(layer).times(inputs, kernels()[kernel]);
     for (std::size_t relay = 0; relay < kBatch; ++relay) {
       for (std::size_t row = 0; row < Out; ++row) {
         std::int64_t sum = 0;
         for (std::size_t k = 0; k < In; ++k) sum += layer.rows[row][k] * inputs[relay][k];
-        ASSERT_EQ(sums[relay][row], sum) << width << " bytes, relay " << relay << ", row " << row;
+        ASSERT_EQ(sums[relay][row], sum) << "kernel " << kernel << ", relay " << relay << ", row " << row;
       }
     }
   }
 }
 
-TEST(Matrix, GivesThePlainSumsInEveryWidthOfVector) {
+TEST(Matrix, GivesThePlainSumsWithEveryKernel) {
   expect_plain_sums<2, 1>();
   expect_plain_sums<40, 64>();
   expect_plain_sums<64, 5>();
