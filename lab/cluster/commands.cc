@@ -47,6 +47,8 @@ void add_machine_options(CLI::App& command, Plan& plan) {
   command.add_flag("--uneven", plan.uneven, "A few nodes host hundreds of relays, and most a handful");
   command.add_option("--lone-seats", plan.lone_seats, "Nodes with one relay, which is in the first committee");
   command.add_option("--lone-relays", plan.lone_relays, "Nodes with one relay, which is not");
+  command.add_option("--members", plan.members, "Deal the first committee evenly to about this many nodes")
+      ->excludes("--lone-seats");
   command.add_option("--first-port", plan.first_port)->check(CLI::Range(1024, 65'000));
   command.add_option("--worker-threads", plan.worker_threads, "Of each node")->check(CLI::Range(1, 64));
   command.add_option("--line-mbit", plan.lines.mbit, "A node's line, each way")->check(rate);
@@ -66,6 +68,7 @@ void add_machine_options(CLI::App& command, Plan& plan) {
       ->check(between(0, kSecondsInDay));
   command.add_option("--faults-from", plan.faults.from_epoch,
                      "The epoch in which --kill-at, --stall and --two-reports begin");
+  command.add_option("--faults-until", plan.faults.last_epoch, "The last epoch that has them");
   command.add_flag("--stall", plan.faults.stall, "The colluders' seats do nothing");
   command.add_flag("--lying-seats", plan.faults.lying_seats, "Colluders lie as leaders, voters, dealers and openers");
   command.add_flag("--mute", plan.faults.mute, "Colluders file no reports");
@@ -77,6 +80,21 @@ void add_machine_options(CLI::App& command, Plan& plan) {
   command.add_flag_callback(
       "--evade", [&plan] { plan.faults.evade = plan.faults.two_reports = true; },
       "Colluders attack the probes with keys, addresses, packets and reports. It implies --two-reports");
+}
+
+void add_arrival_options(CLI::App& command, ArrivalPlan& arrivals) {
+  CLI::Option* flag = command.add_flag("--without-probes", arrivals.without_probes,
+                                       "Nodes report the world's times, which leaves their cores to the close");
+  const auto add = [&](const std::string& name, auto& value, const std::string& help) {
+    return command.add_option(name, value, help)->needs(flag);
+  };
+  add("--absent-share", arrivals.absent_share, "Of the honest relays, which never report")->check(between(0, 1));
+  add("--late-in", arrivals.late_in, "Epochs in which reports and changes come around the cutoff")->delimiter(',');
+  add("--late-share", arrivals.late_share, "Of the reports and changes")->check(between(0, 1));
+  add("--late-before-seconds", arrivals.late_before_seconds, "They come from then")->check(between(0, kSecondsInDay));
+  add("--late-after-seconds", arrivals.late_after_seconds, "and until then")->check(between(0, kSecondsInDay));
+  add("--joins-in", arrivals.joins_in, "Epochs with joins, and a full quota of other changes")->delimiter(',');
+  add("--joins", arrivals.joins, "In each of them")->check(CLI::Range(std::size_t{0}, kMostRelays));
 }
 
 void add_loss_options(CLI::App& command, LossPlan& loss) {
@@ -118,6 +136,7 @@ void add_run(CLI::App& program) {
   command.add_option("--out", options->out, "A folder for the nodes' files and the results")->required();
   add_network_options(command, options->plan);
   add_machine_options(command, options->plan);
+  add_arrival_options(command, options->plan.arrivals);
   add_loss_options(command, options->plan.loss);
   command
       .add_option("--disk-iops", options->disk_iops, "Operations a second of each node's disk. A sync takes 9 or more")
@@ -151,6 +170,7 @@ void add_plan(CLI::App& program) {
   command.add_option("--out", options->out, "The plan's file")->required();
   add_network_options(command, options->plan);
   add_machine_options(command, options->plan);
+  add_arrival_options(command, options->plan.arrivals);
   add_loss_options(command, options->plan.loss);
   command
       .add_option("--restart-at", options->plan.loss.restart_at,

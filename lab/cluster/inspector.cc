@@ -43,9 +43,12 @@ EpochRecord Inspector::examine(Epoch epoch, std::string_view verdict, WallTime s
     throw Error("epoch {} is not on the newest rules", epoch.value);
   }
   const auto table = decode<Verdict>(bytes_of(verdict));
-  if (table.complete && table.enrolled != layout_.plan().relays) {
-    throw Error("epoch {} has {} of the {} relays", epoch.value, table.enrolled, layout_.plan().relays);
+  const std::size_t founders = layout_.plan().relays;
+  if (table.complete &&
+      (table.enrolled < founders || table.enrolled > founders + layout_.plan().arrivals.joins_by(epoch))) {
+    throw Error("epoch {} has {} of the {} relays", epoch.value, table.enrolled, founders);
   }
+  const auto findings = std::span(table.findings).first(std::min(founders, table.findings.size()));
   const auto seats_on = [this](bool Machine::* kind) {
     return static_cast<std::uint32_t>(std::ranges::count_if(layout_.relays_on(kind), [this](std::uint32_t relay) {
       return std::ranges::count(committee_, network_.genesis.founders[relay].entry.key) > 0;
@@ -60,7 +63,7 @@ EpochRecord Inspector::examine(Epoch epoch, std::string_view verdict, WallTime s
           .view = decision.view.value,
           .lost_seats = epoch < layout_.plan().loss.epoch() ? 0 : seats_on(&Machine::is_lost),
           .colluding_seats = seats_on(&Machine::colludes),
-          .accuracy = accuracy_of(layout_.truth_in(epoch), epoch, table.findings),
+          .accuracy = accuracy_of(layout_.truth_in(epoch), epoch, findings),
           .dead_addresses = dead_addresses_in(layout_, table),
           .wait_seconds = std::chrono::duration<double>(served_at - sealed.closed_at).count(),
           .since_loss_seconds = std::chrono::duration<double>(served_at - layout_.plan().loss_time()).count()};

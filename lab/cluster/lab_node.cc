@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "lab/cluster/arrivals.h"
 #include "lab/cluster/calibration.h"
 #include "lab/cluster/evasion.h"
 #include "lab/cluster/lying_seats.h"
@@ -39,7 +40,8 @@ class Surroundings {
   }
 
   Microseconds real_path_to(const ProbePartner& partner) const {
-    return partner.endpoints.empty() ? Microseconds{} : real_path(partner.endpoints.front().ip);
+    const bool has_path = !partner.endpoints.empty() && !layout_.plan().arrivals.without_probes;
+    return has_path ? real_path(partner.endpoints.front().ip) : Microseconds{};
   }
 
   WireSettings wire_settings() const {
@@ -119,7 +121,7 @@ Tampering tampering_of(const Layout& layout, NodeIndex node, const Network& foun
   const FaultPlan& faults = layout.plan().faults;
   const bool stalls = (faults.stall && layout.machine(node).colludes) || is_in_stalling_third(layout, founded, node);
   return [&layout, &faults, node, stalls, network = founded.id](Epoch epoch, std::vector<Send>& sends) {
-    if (epoch.value < faults.from_epoch) return;
+    if (!faults.strike_in(epoch)) return;
     if (stalls && !layout.plan().loss.needs_restart_by(epoch)) std::erase_if(sends, is_withheld_by_staller);
     if (!layout.machine(node).colludes) return;
     for (Send& send : sends) {
@@ -226,11 +228,13 @@ void run_lab_node(const NodePaths& paths, NodeIndex node, std::optional<Origin> 
     const Wire wire(surroundings.wire_settings());
     environment.links = wire.wrap(make_tcp_links(std::move(tcp)));
     environment.datagrams = wire.wrap(environment.datagrams);
-    environment.protocol = [&](const ProtocolInputs& inputs) {
+    environment.protocol = [&](const ProtocolInputs& inputs) -> std::unique_ptr<Protocol> {
       const bool lies = layout.plan().faults.lying_seats && layout.machine(node).colludes;
-      return std::make_unique<LabProtocol>(
-          lies ? lying_protocol(inputs, layout.plan().seed) : standard_protocol(inputs), surroundings,
-          paths.probe_errors, tampering_of(layout, node, *inputs.network));
+      auto protocol =
+          std::make_unique<LabProtocol>(lies ? lying_protocol(inputs, layout.plan().seed) : standard_protocol(inputs),
+                                        surroundings, paths.probe_errors, tampering_of(layout, node, *inputs.network));
+      if (!layout.plan().arrivals.without_probes) return protocol;
+      return with_arrivals(std::move(protocol), layout, node, paths, inputs.settings);
     };
     if (layout.plan().time_sheets) sheet.emplace(layout, node, paths.time_sheet, wire.machine()).watch(environment);
     return environment;

@@ -39,14 +39,32 @@ void deal_out(std::span<const std::uint32_t> relays, std::span<Machine> machines
 
 std::string id_of(std::uint32_t relay) { return fmt::format("relay-{}{:05}", relay < 100'000 ? "" : "x", relay); }
 
-// Takes the relays that get a node each out of `honest`. The first draw depends on places in the roster, not on keys.
-std::vector<std::uint32_t> take_lone_relays(const Plan& plan, std::vector<std::uint32_t>& honest) {
+// The first draw depends on places in the roster, not on keys.
+std::set<std::string> first_seated(const Plan& plan) {
   Roster roster(plan.relays);
   for (std::uint32_t relay = 0; relay < plan.relays; ++relay) roster[relay].entry.description.id = id_of(relay);
   std::set<std::string> seated;
   for (const Entry& member : first_committee(roster, plan.seats, plan.committee_seed())) {
     seated.insert(member.description.id);
   }
+  return seated;
+}
+
+// With `members`, the seated relays go in turn to that share of the machines.
+void deal_with_seats(const Plan& plan, std::vector<std::uint32_t> relays, std::span<Machine> machines) {
+  if (plan.members == 0 || machines.empty()) return deal_out(relays, machines, plan.uneven);
+  const auto seated = std::ranges::stable_partition(
+      relays, [ids = first_seated(plan)](std::uint32_t relay) { return !ids.contains(id_of(relay)); });
+  if (relays.size() - seated.size() < machines.size()) throw Error("--members needs more relays without a seat");
+  deal_out(std::span(relays.begin(), seated.begin()), machines, plan.uneven);
+  const std::size_t members =
+      std::min(machines.size(), (machines.size() * plan.members + plan.nodes() - 1) / plan.nodes());
+  for (std::size_t turn = 0; const std::uint32_t relay : seated) machines[turn++ % members].relays.push_back(relay);
+}
+
+// Takes the relays that get a node each out of `honest`.
+std::vector<std::uint32_t> take_lone_relays(const Plan& plan, std::vector<std::uint32_t>& honest) {
+  const std::set<std::string> seated = first_seated(plan);
   std::uint32_t with_seat = plan.lone_seats;
   std::uint32_t without = plan.lone_relays;
   std::vector<std::uint32_t> lone;
@@ -86,10 +104,11 @@ Layout::Layout(Plan plan) : plan_(std::move(plan)), scenarios_(playable_scenario
     by_ip_.emplace(machines_[node].more_ips.emplace_back(parse_ip(address)), node);
   }
   place_relays();
+  place_joiners();
   choose_the_lost();
   fit_lines();
   for (const Machine& each : machines_) {
-    if (plan_.first_port + kFirstProbePortOffset + each.relays.size() > kLastPort) {
+    if (plan_.first_port + kFirstProbePortOffset + each.relays.size() + each.joiners.size() > kLastPort) {
       throw Error("there are not enough ports after {} for a node with {} relays", plan_.first_port,
                   each.relays.size());
     }
@@ -116,10 +135,17 @@ void Layout::place_relays() {
   const std::size_t shared = plan_.relays - lone.size();
   const std::size_t in_proportion = (colluding.size() * nodes + shared - 1) / shared;
   const std::size_t colluding_nodes = honest.empty() ? nodes : std::min(in_proportion, nodes - 1);
-  deal_out(honest, std::span(machines_).first(nodes - colluding_nodes), plan_.uneven);
+  deal_with_seats(plan_, honest, std::span(machines_).first(nodes - colluding_nodes));
   deal_out(lone, std::span(machines_).subspan(nodes - colluding_nodes, lone.size()), false);
-  deal_out(colluding, std::span(machines_).last(colluding_nodes), plan_.uneven);
+  deal_with_seats(plan_, colluding, std::span(machines_).last(colluding_nodes));
   for (Machine& each : std::span(machines_).last(colluding_nodes)) each.colludes = true;
+}
+
+void Layout::place_joiners() {
+  const auto honest = static_cast<std::size_t>(std::ranges::count(machines_, false, &Machine::colludes));
+  for (std::uint32_t joiner = 0; honest > 0 && joiner < plan_.arrivals.joins_by({plan_.epochs}); ++joiner) {
+    machines_[joiner % honest].joiners.push_back(plan_.relays + joiner);
+  }
 }
 
 void Layout::choose_the_lost() {
@@ -170,13 +196,14 @@ std::string Layout::directory_url() const {
 
 Description Layout::description(NodeIndex node, std::size_t place) const {
   const Machine& host = machine(node);
-  const std::uint32_t relay = host.relays.at(place);
+  const std::uint32_t relay =
+      place < host.relays.size() ? host.relays[place] : host.joiners.at(place - host.relays.size());
   const std::size_t turn = place % (1 + host.more_ips.size());
   return {.id = id_of(relay),
           .addresses = parse_addresses(to_string(turn == 0 ? host.ip : host.more_ips[turn - 1])),
           .probe_port = endpoint(node, kFirstProbePortOffset + place).port,
           .peer_port = peer_endpoint(node).port,
-          .claim = scenario().claim(relay),
+          .claim = scenario().claim(host.relays[place % host.relays.size()]),
           .mirror_port = place == 0 ? public_http(node).port : std::uint16_t{0}};
 }
 

@@ -12,9 +12,10 @@ namespace driftway::lab {
 struct Machine {
   IpAddress ip;
   std::vector<IpAddress> more_ips;
-  std::vector<std::uint32_t> relays;  // Never empty. For its links, the machine stands where the first one does.
-  bool colludes = false;              // Colluders have machines of their own, unless there is only one.
-  bool is_lost = false;               // By the plan's loss, at its time.
+  std::vector<std::uint32_t> relays;   // Never empty. For its links, the machine stands where the first one does.
+  std::vector<std::uint32_t> joiners;  // Numbered after the founders. Each stands beside one of those: see relay_at.
+  bool colludes = false;               // Colluders have machines of their own, unless there is only one.
+  bool is_lost = false;                // By the plan's loss, at its time.
   double line_mbit = 0;
 };
 
@@ -35,7 +36,7 @@ class Layout {
   // If the plan has a restart, the first machine that is not lost is also the maintainer's, and serves the directory.
   NodeIndex maintainer() const;
   std::string directory_url() const;
-  Description description(NodeIndex node, std::size_t place) const;  // Of machine(node).relays[place].
+  Description description(NodeIndex node, std::size_t place) const;  // Of its relays, and then its joiners.
 
   std::optional<NodeIndex> node_at(const IpAddress& ip) const;
   // Ports after those of a machine's founders start over, so a relay that joins there stands beside a founder.
@@ -49,6 +50,7 @@ class Layout {
  private:
   Endpoint endpoint(NodeIndex node, std::size_t port_offset) const;
   void place_relays();
+  void place_joiners();
   void choose_the_lost();
   void fit_lines();
 

@@ -43,6 +43,7 @@ NodePaths::NodePaths(const std::filesystem::path& data_folder, const std::filesy
       plan(home / "plan.json"),
       config(home / "node.toml"),
       genesis(home / "genesis"),
+      directory(home / "directory.csv"),
       store(home / "data"),
       recomputed(home / "recomputed-verdict"),
       real_paths(home / "real-paths.json"),
@@ -96,6 +97,20 @@ std::shared_ptr<const Network> found_network(const Layout& layout) {
   return std::make_shared<const Network>(std::move(genesis));
 }
 
+void list_joiners(const Layout& layout, const Network& network, Epoch epoch, const NodePaths& paths) {
+  const Plan& plan = layout.plan();
+  Directory directory = directory_of(network.genesis.founders);
+  for (NodeIndex node = 0; node < plan.nodes(); ++node) {
+    for (std::size_t place = layout.machine(node).relays.size();
+         const std::uint32_t joiner : layout.machine(node).joiners) {
+      if (joiner >= plan.relays + plan.arrivals.joins_by(epoch)) break;
+      const Description description = layout.description(node, place++);
+      directory.by_id[description.id] = {lab_key(plan, joiner).public_key(), description.addresses};
+    }
+  }
+  write_file_atomically(paths.directory, directory_text(directory));
+}
+
 void set_up_node(const Layout& layout, const Network& network, NodeIndex node, const NodePaths& paths) {
   std::filesystem::create_directories(paths.record.parent_path());
   if (std::filesystem::exists(paths.config)) {
@@ -105,7 +120,7 @@ void set_up_node(const Layout& layout, const Network& network, NodeIndex node, c
   std::filesystem::create_directories(paths.home / "keys");
   NodeConfig config{.genesis = paths.genesis.filename(),
                     .data = paths.store.filename(),
-                    .directories = {{"directory.csv"}},
+                    .directories = {{paths.directory.filename()}},
                     .peer_listen = {layout.peer_endpoint(node)},
                     .public_http = {layout.public_http(node)},
                     .local_http = {layout.local_http(node)},
@@ -114,7 +129,9 @@ void set_up_node(const Layout& layout, const Network& network, NodeIndex node, c
     config.peer_listen.push_back({ip, layout.peer_endpoint(node).port});
   }
   config.http_mbit = static_cast<std::uint32_t>(std::ceil(layout.machine(node).line_mbit / 2));
-  for (const std::uint32_t relay : layout.machine(node).relays) {
+  std::vector<std::uint32_t> hosted = layout.machine(node).relays;
+  std::ranges::copy(layout.machine(node).joiners, std::back_inserter(hosted));
+  for (const std::uint32_t relay : hosted) {
     const Description description = layout.description(node, config.relays.size());
     config.relays.push_back({.description = description, .key_file = "keys/" + description.id + ".key"});
     const std::filesystem::path key_file = paths.home / config.relays.back().key_file;
@@ -125,7 +142,7 @@ void set_up_node(const Layout& layout, const Network& network, NodeIndex node, c
   write_file_atomically(paths.genesis, text_of(encode(network.genesis)));
   const std::string rows = directory_text(directory_of(network.genesis.founders));
   if (layout.plan().loss.restart_at == 0) {
-    write_file_atomically(paths.home / config.directories.front().file, rows);
+    write_file_atomically(paths.directory, rows);
   } else {
     follow_the_maintainer(layout, network, node, paths, rows, config);
   }

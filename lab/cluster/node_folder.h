@@ -10,10 +10,11 @@ struct NodePaths {
   // Nodes may share both folders.
   NodePaths(const std::filesystem::path& data_folder, const std::filesystem::path& records_folder, NodeIndex node);
 
-  std::filesystem::path home;  // Under the data folder, and holds the next six.
+  std::filesystem::path home;  // Under the data folder, and holds the next seven.
   std::filesystem::path plan;
   std::filesystem::path config;
   std::filesystem::path genesis;
+  std::filesystem::path directory;
   std::filesystem::path store;
   std::filesystem::path recomputed;
   std::filesystem::path real_paths;
@@ -37,6 +38,9 @@ SecretKey lab_key(const Plan& plan, std::uint32_t relay);
 
 // Every relay is a founder.
 std::shared_ptr<const Network> found_network(const Layout& layout);
+
+// Replaces the node's directory with one that also has those who join by `epoch`.
+void list_joiners(const Layout& layout, const Network& network, Epoch epoch, const NodePaths& paths);
 
 // Leaves alone a folder that is already set up for this network. Throws Error if it is set up for another.
 void set_up_node(const Layout& layout, const Network& network, NodeIndex node, const NodePaths& paths);

@@ -15,15 +15,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MeshFiles, hosts, rtts)
 
 namespace driftway::lab {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultPlan, kill_at, kill_share, down_seconds, from_epoch, stall, mute,
-                                                two_reports, evade, stalling_third, wrong_clocks, lying_seats)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultPlan, kill_at, kill_share, down_seconds, from_epoch, last_epoch,
+                                                stall, mute, two_reports, evade, stalling_third, wrong_clocks,
+                                                lying_seats)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossPlan, share, at, one_region, back_after_seconds, restart_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArrivalPlan, without_probes, absent_share, late_in, late_share, late_before_seconds,
+                                   late_after_seconds, joins_in, joins)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinePlan, mbit, slow_mbit, slow_share, busy_share, relays_per_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settings, mesh, least_verified, most_accepted,
                                    epochs, epoch_seconds, deadline_seconds, seats, term_epochs, switch_at, most_changes,
                                    first_close_ms, warm_up_seconds, calibration_seconds, addresses, spare_addresses,
                                    more_addresses, first_port, uneven, lone_seats, lone_relays, worker_threads, lines,
-                                   faults, loss, downloads, time_sheets)
+                                   faults, loss, arrivals, members, downloads, time_sheets)
 
 Epoch Plan::epoch_at(std::size_t place) const {
   const Epoch counted{static_cast<std::uint32_t>(place)};
@@ -42,9 +45,12 @@ Plan read_plan(const std::filesystem::path& file) {
     given.emplace("loss", LossPlan{});                         // It is written only if there is one.
     given.emplace("time_sheets", false);                       // Likewise.
     given.emplace("switch_at", 0);                             // Likewise.
+    given.emplace("arrivals", ArrivalPlan{});                  // Likewise.
+    given.emplace("members", 0);                               // Likewise.
     if (given["loss"].is_object()) given["loss"].emplace("restart_at", 0);
     if (given.contains("faults") && given["faults"].is_object()) {
       for (const char* newer : {"mute", "lying_seats"}) given["faults"].emplace(newer, false);
+      given["faults"].emplace("last_epoch", 0);
     }
   }
   const auto fail = [&](const std::string& key, std::string_view cause) {
@@ -73,6 +79,9 @@ void write_plan(const std::filesystem::path& file, const Plan& plan) {
   if (plan.loss.share == 0) written.erase("loss");
   if (!plan.time_sheets) written.erase("time_sheets");
   if (plan.switch_at == 0) written.erase("switch_at");
+  if (!plan.arrivals.without_probes) written.erase("arrivals");
+  if (plan.members == 0) written.erase("members");
+  if (plan.faults.last_epoch == 0) written["faults"].erase("last_epoch");
   write_json(file, written);
 }
 

@@ -1,6 +1,7 @@
 // All that defines a cluster run. It is small: each machine derives the world, the keys and its own files from it.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -20,6 +21,7 @@ struct FaultPlan {
   double kill_share = 0.1;
   double down_seconds = 10;
   std::uint32_t from_epoch = 0;  // Before it, nobody is killed, stalls or signs two reports.
+  std::uint32_t last_epoch = 0;  // If not 0, the same goes after it.
   bool stall = false;            // Colluders report, but their seats do nothing.
   bool mute = false;             // Colluders file no reports.
   bool two_reports = false;      // Colluders sign two, so that no node can judge before the block is decided.
@@ -27,6 +29,27 @@ struct FaultPlan {
   bool stalling_third = false;   // Nodes with f seats of the first committee stall.
   double wrong_clocks = 0;       // The share of nodes that is 90 s fast or slow.
   bool lying_seats = false;      // See lying_seats.h.
+
+  bool strike_in(Epoch epoch) const {
+    return epoch.value >= from_epoch && (last_epoch == 0 || epoch.value <= last_epoch);
+  }
+};
+
+// What comes to the closes of a run whose nodes send no probes. See arrivals.h.
+struct ArrivalPlan {
+  bool without_probes = false;
+  double absent_share = 0;             // Of the honest relays. They answer, and never report.
+  std::vector<std::uint32_t> late_in;  // The epochs in which `late_share` of reports and changes come at the cutoff:
+  double late_share = 0.02;
+  double late_before_seconds = 11;  // from this long before the close,
+  double late_after_seconds = 2;    // until this long after it.
+  std::vector<std::uint32_t>
+      joins_in;                // The epochs in which `joins` relays join, beside a full quota of other changes.
+  std::uint32_t joins = 2500;  // In each.
+
+  std::size_t joins_by(Epoch epoch) const {
+    return joins * std::ranges::count_if(joins_in, [epoch](std::uint32_t each) { return each <= epoch.value; });
+  }
 };
 
 // Whole honest nodes die at one moment, as when a provider drops its relays.
@@ -81,10 +104,12 @@ struct Plan {
   bool uneven = false;            // A few nodes host hundreds of relays, and most a handful.
   std::uint32_t lone_seats = 0;   // This many honest relays with a seat in the first committee get a node each,
   std::uint32_t lone_relays = 0;  // and this many without one.
+  std::uint32_t members = 0;      // If not 0, the first committee is dealt evenly to about this many nodes.
   std::uint32_t worker_threads = 2;
   LinePlan lines;
   FaultPlan faults;
   LossPlan loss;
+  ArrivalPlan arrivals;
   std::uint32_t downloads = 0;  // Of the verdict, by each node's clients after each close.
   bool time_sheets = false;     // See time_sheet.h.
 

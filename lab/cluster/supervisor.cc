@@ -143,7 +143,7 @@ std::optional<WallTime> Supervisor::moment_time(std::size_t moment) const {
   const Plan& plan = layout_.plan();
   if (!seen_.status) return std::nullopt;
   const Epoch epoch = seen_.status->epoch;
-  if (epoch.value < std::max(1U, plan.faults.from_epoch) || epoch.value > plan.epochs) return std::nullopt;
+  if (epoch == Epoch{0} || !plan.faults.strike_in(epoch) || epoch.value > plan.epochs) return std::nullopt;
   if (plan.loss.needs_restart_by(epoch) || moments_past_.contains({epoch, moment})) return std::nullopt;
   const WallTime time = seen_.status->closes_at + time_of((plan.faults.kill_at[moment] - 1) * plan.epoch_seconds);
   return time > last_down_ ? std::optional(time) : std::nullopt;
@@ -222,6 +222,7 @@ void Supervisor::watch_verdict(const std::stop_token& stop) {
   served.probe_error_us = read_probe_errors(paths_.probe_errors, epoch);
   collect_surge();
   record.epochs.push_back(std::move(served));
+  if (plan.time_sheets) add_steps(record, layout_, paths_);  // So that a run can be read while it goes on.
   write_record(paths_.record, record);
   if (!broken_in(plan, summarize_epoch(plan, place, std::span(&record, 1))).empty()) keep_failed_epoch(paths_, epoch);
   if (epoch.value > 0 && plan.downloads > 0) {

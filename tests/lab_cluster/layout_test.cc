@@ -51,6 +51,40 @@ TEST(Layout, GivesEveryRelayOneHostOnItsOwnSideAndOneEndpoint) {
   }
 }
 
+TEST(Layout, DealsTheSeatsToAsManyMembersAsAreAskedFor) {
+  Plan plan = plan_of(2000, 60, false);
+  plan.seats = 64;
+  plan.members = 50;
+  plan.epoch_seconds = 60;
+  const Layout layout(plan);
+  std::set<NodeIndex> members;
+  for (const Entry& seat : first_state(found_network(layout)->genesis).committee) {
+    members.insert(layout.node_at(seat.description.probe_endpoints().at(0).ip).value());
+  }
+  EXPECT_NEAR(members.size(), 50, 2);
+}
+
+TEST(Layout, AJoinerStandsBesideAnHonestFounderAndFollowsAllInTheRoster) {
+  Plan plan = plan_of(100, 7, false);
+  plan.epochs = 2;
+  plan.epoch_seconds = 60;
+  plan.arrivals = {.without_probes = true, .joins_in = {1, 2}, .joins = 60};
+  const Layout layout(plan);
+  std::set<std::string> ids;
+  for (NodeIndex node = 0; node < plan.nodes(); ++node) {
+    const Machine& machine = layout.machine(node);
+    for (std::size_t joiner = 0; joiner < machine.joiners.size(); ++joiner) {
+      const Description description = layout.description(node, machine.relays.size() + joiner);
+      const std::uint32_t founder = layout.relay_at(description.probe_endpoints().at(0)).value();
+      EXPECT_FALSE(layout.scenario().cast[founder].colludes);
+      EXPECT_EQ(description.claim, layout.scenario().claim(founder));
+      ids.insert(description.id);
+    }
+  }
+  ASSERT_EQ(ids.size(), 120);
+  EXPECT_GT(*ids.begin(), found_network(layout)->genesis.founders.back().id());
+}
+
 TEST(Layout, UnevenPlacementHasAFewLargeMachinesAndManySmallOnes) {
   const Layout layout(plan_of(9000, 1000, true));
   std::vector<double> sizes(1000);
