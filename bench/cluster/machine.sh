@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: machine.sh PROGRAMS PLAN INDEX DATA RECORDS
 # One machine's whole part in a planned run. It leaves its archives in RECORDS, which a power cut must spare. The same
-# command goes on after one.
+# command goes on after one. To end it early and still get the archives, send SIGTERM to the id in RECORDS/*/pid.
 #
 # The first RECORDERS machines, twelve unless that is set, also record what clients see. The first two that the plan does
 # not lose keep the large bodies. A recorder replays each epoch, which would slow the wait if all had one.
@@ -43,7 +43,9 @@ if ((is_timed)); then
   helpers+=($!)
 fi
 status=0
-"$programs/driftway-lab" machine "${place[@]}" --linger-seconds 45 >>"$own.txt" 2>&1 || status=$?
+"$programs/driftway-lab" machine "${place[@]}" --linger-seconds "${LINGER_SECONDS:-45}" >>"$own.txt" 2>&1 &
+echo $! >"$work/pid"
+wait $! || status=$?
 kill "${helpers[@]}" 2>/dev/null || true
 wait
 

@@ -25,7 +25,7 @@ def json_lines(file: Path) -> Iterator[Json]:
 
 def readable(counter: str) -> str:
     prefix, items, kind = counter.partition("Items")
-    return prefix + ITEMS[int(kind)] if items else counter
+    return prefix + ITEMS[int(kind)] if items and kind.isdigit() and int(kind) < len(ITEMS) else counter
 
 
 @dataclass

@@ -60,22 +60,37 @@ def judging_ms(machine: Machine) -> float:
     return float(median([job["cpu"] for job in machine.judgings if 2 * job["cpu"] > longest] or [0]))
 
 
-def print_limit(plan: Json, epoch: int, waits: list[Wait], typical_judging_ms: float) -> None:
+def loads_of(plan: Json, epoch: int) -> list[str]:
+    faults, arrivals = plan["faults"], plan.get("arrivals", {})
+    loads = {
+        "spoiled": faults["two_reports"] and faults["from_epoch"] <= epoch <= faults.get("last_epoch", epoch),
+        "joins": epoch in arrivals.get("joins_in", []),
+        "late reports": epoch in arrivals.get("late_in", []),
+    }
+    return [name for name, is_played in loads.items() if is_played]
+
+
+def limit_of(plan: Json, waits: list[Wait], typical_judging_ms: float) -> dict[str, float]:
+    """Its parts, in milliseconds. Late reports and changes add nothing that could not be spared or done beforehand."""
     facts = [wait.machine.facts for wait in waits]
     round_trip = median(each["quorum_round_trip_ms"] for each in facts)
     parts = {f"{ONE_WAY_TRIPS} one-way trips": ONE_WAY_TRIPS * round_trip / 2}
     if waits[0].served["view"] > 0:
         parts["a round trip to replace the leader"] = round_trip
-    if plan["faults"]["two_reports"] and epoch >= plan["faults"]["from_epoch"]:
+    if "spoiled" in loads_of(plan, waits[0].epoch):
         share = plan["colluders"] / 2  # Of two reports, a node holds the wrong one half of the time.
         length = 1000 * plan["epoch_seconds"]
         all_kb = (
-            median(wait.machine.between(wait.close - length / 2, wait.close)["in.reports"] for wait in waits) / 1000
+            median(wait.machine.between(wait.close - 3 * length / 4, wait.close)["in.reports"] for wait in waits) / 1000
         )
         parts[f"{share * all_kb:.0f} KB of other reports"] = 8 * share * all_kb / plan["lines"]["mbit"]
         check_us = median(each["signature_check_us"] for each in facts)
         parts["their signatures"] = share * plan["relays"] * check_us / 1000
         parts["one judging"] = typical_judging_ms
+    return parts
+
+
+def print_limit(parts: dict[str, float], waits: list[Wait]) -> None:
     limit = sum(parts.values())
     ends = [wait.ends for wait in waits]
     print(f"\nThe limit is {seconds(limit)} s:", ", ".join(f"{name} {seconds(ms)}" for name, ms in parts.items()) + ".")
@@ -137,15 +152,19 @@ def causes_of(wait: Wait, typical_judging_ms: float) -> dict[str, float]:
     }
 
 
-def print_tail(waits: list[Wait], end: float, typical_judging_ms: float) -> None:
+def last_tenth(waits: list[Wait], end: float, typical_judging_ms: float) -> dict[str, list[Wait]]:
     """A late machine's cause is the part of its wait that is furthest above the median of all."""
     causes = {wait: causes_of(wait, typical_judging_ms) for wait in waits if not wait.was_down}
-    usual = {name: median(each[name] for each in causes.values()) for name in next(iter(causes.values()))}
+    usual = {name: median(each[name] for each in causes.values()) for name in next(iter(causes.values()), {})}
     late = defaultdict(list)
     for wait in waits:
         if wait.ends >= end:
             excess = {name: ms - usual[name] for name, ms in causes.get(wait, {}).items()}
             late[max(excess, key=excess.__getitem__) if excess else "a fault"].append(wait)
+    return late
+
+
+def print_tail(late: dict[str, list[Wait]]) -> None:
     heading("The last tenth were last for", "Machines", "Members", "Median, s", "Last, s", "The last one's node")
     for cause, group in sorted(late.items(), key=lambda each: -len(each[1])):
         last = max(group, key=lambda wait: wait.ends)
@@ -174,6 +193,30 @@ def print_requests(machines: list[Machine], closes: dict[int, int]) -> None:
         row(title, len(served), f"{size:.0f}", quantile(times, 0.5), quantile(times, 0.99), others)
 
 
+def print_epoch(plan: Json, waits: list[Wait], typical_judging_ms: float) -> list[str]:
+    """Returns its row of the overview."""
+    epoch, view = waits[0].epoch, waits[0].served["view"]
+    loads = ", ".join(loads_of(plan, epoch)) or "calm"
+    end = quantile((wait.ends for wait in waits), 0.9)
+    verdicts = len({wait.served["verdict"] for wait in waits})
+    print(f"\n## Epoch {epoch}: {loads}\n\n{len(waits)} machines served {verdicts} verdict, of view {view}.")
+    print(f"{sum('fetched' in wait.steps for wait in waits)} were seen to serve a client its hourly file.")
+    limit = limit_of(plan, waits, typical_judging_ms)
+    late = last_tenth(waits, end, typical_judging_ms)
+    print_limit(limit, waits)
+    print_phases(waits, end)
+    print_tail(late)
+    up = [wait for wait in waits if not wait.was_down]
+    return [
+        f"{epoch}: {loads}",
+        str(view),
+        seconds(sum(limit.values())),
+        *(seconds(quantile((wait.ends for wait in up), share)) for share in (0.5, 0.9, 0.99, 1)),
+        *use_cells(mean_of([wait.until(end) for wait in up], len(up)))[1:],
+        ", ".join(f"{cause} {len(group)}" for cause, group in sorted(late.items(), key=lambda each: -len(each[1]))),
+    ]
+
+
 def main() -> None:
     plan = json.loads(Path(sys.argv[1]).read_text())
     machines = [Machine.read(file) for file in sorted(Path(sys.argv[2]).rglob("node-*.json"))]
@@ -185,21 +228,17 @@ def main() -> None:
     print(f"{plan['relays']} relays, {plan['seats']} seats, and records of {len(machines)} machines.")
     spread = ", ".join(seconds(quantile(judgings, share)) for share in (0, 0.5, 0.9, 1))
     print(f"Processor seconds for one judging, on the fastest, the median, the 90% and the slowest: {spread}.")
+    overview = []
     for place in range(1, plan["epochs"] + 1):
         waits = [Wait(machine, place) for machine in machines if place < len(machine.record["epochs"])]
         if not waits or not waits[0].served["complete"]:
             continue  # It has no hourly file to wait for.
-        epoch = waits[0].epoch
-        closes[epoch] = waits[0].close
-        end = quantile((wait.ends for wait in waits), 0.9)
-        verdicts = len({wait.served["verdict"] for wait in waits})
-        print(
-            f"\n## Epoch {epoch}\n\n{len(waits)} machines served {verdicts} verdict, of view {waits[0].served['view']}."
-        )
-        print(f"{sum('fetched' in wait.steps for wait in waits)} were seen to serve a client its hourly file.")
-        print_limit(plan, epoch, waits, typical_judging_ms)
-        print_phases(waits, end)
-        print_tail(waits, end, typical_judging_ms)
+        closes[waits[0].epoch] = waits[0].close
+        overview.append(print_epoch(plan, waits, typical_judging_ms))
+    print("\n## All epochs\n\nTimes are of the machines that stayed up, and shares of their time up to the 90%.")
+    heading("Epoch", "View", "Limit", "Half", "90%", "99%", "Last", *(f"{use} %" for use in USES), "The last tenth")
+    for cells in overview:
+        row(*cells)
     print("\n## Requests")
     print_requests(machines, closes)
 

@@ -12,6 +12,12 @@ grep -q '"leader_kills": [1-9]' "$out/summary.json"
 python3 "$(dirname "$0")/../../bench/cluster/table.py" "$out/plan.json" "$out/records" >"$out/table.md"
 grep -q '^8 machines served 1 verdict' "$out/table.md"
 grep -Eq 'mean ms of threads: .*driver [1-9]' "$out/table.md"
+# An epoch in which every node was down has a table too.
+mkdir "$out/all-down"
+cp "$out"/records/node-*.{json,times} "$out/all-down"
+sed -Ei 's/("was_down": ?)false/\1true/g' "$out"/all-down/*.json
+python3 "$(dirname "$0")/../../bench/cluster/table.py" "$out/plan.json" "$out/all-down" >"$out/all-down.md"
+grep -q '^## Requests' "$out/all-down.md"
 [[ $(head -n 1 "$out/nodes.csv") == node,pid,http,data ]]
 for pid in $(tail -n +2 "$out/nodes.csv" | cut -d , -f 2); do
   [[ ! -e /proc/$pid ]] || { echo "node process $pid outlived the run" && exit 1; }
