@@ -94,7 +94,7 @@ DIVERT(digest, "_ZN8driftway12piece_digestERKNS_6HeaderEjSt4spanIKPKNS_4PartELm1
 DIVERT(matches, "_ZNK8driftway5Block19body_matches_headerEv", bool(const Block*));
 DIVERT(pieced, "_ZN8driftway11PiecedBlockC1ESt10shared_ptrIKNS_5BlockEE", void(PiecedBlock*, std::shared_ptr<const Block>));
 DIVERT(measurements, "_ZN8driftway15measurements_ofERKNS_7ContextERKNS_9BySectionISt6vectorINS_4PartESaIS5_EEEE", decltype(measurements_of));
-DIVERT(judgement, "_ZN8driftway12judgement_ofERKNS_7ContextERKSt6vectorINS_9RoundTripESaIS4_EE", decltype(judgement_of));
+DIVERT(judgement, "_ZN8driftway12judgement_ofERKNS_7ContextERKSt6vectorINS_9RoundTripESaIS4_EERKSt8functionIFNS_10AssessmentES8_EE", decltype(judgement_of));
 DIVERT(ruling, "_ZN8driftway7rule_onERKNS_7ContextERKNS_5BlockENS_10AssessmentE", Ruling(const Context&, const Block&, Assessment));
 DIVERT(outcome, "_ZN8driftway8concludeERKNS_7ContextERKNS_6HeaderENS_6RulingERKNS_6OpaqueINS_9DigestTagELm32EEE", decltype(conclude));
 DIVERT(aggregate, "_ZN8driftway13AggregateSeal2ofERKNS_4SealERKSt6vectorINS_6OpaqueINS_12PublicKeyTagELm32EEESaIS7_EE", AggregateSeal(const Seal&, const CommitteeKeys&));
@@ -179,7 +179,7 @@ Measurements shared_measurements(const Context& context, const Body& body) {
   return {};
 }
 
-Judged shared_judgement(const Context& /*context*/, const Measurements& /*measurements*/) {
+Judged shared_judgement(const Context& /*context*/, const Measurements& /*measurements*/, const JudgeAgain& /*again*/) {
   charged += judging_time;
   return {};
 }
@@ -187,7 +187,7 @@ Judged shared_judgement(const Context& /*context*/, const Measurements& /*measur
 // The empty ruling's verdict says where the whole one is.
 Ruling shared_ruling(const Context& context, const Block& block, Assessment /*judgement*/) {
   const Ruling& whole = remembered(key_of(block.header), [&] {
-    Judged judged = free_of_charge([&] { return real_judgement(context, real_measurements(context, block.body)); });
+    Judged judged = free_of_charge([&] { return real_judgement(context, real_measurements(context, block.body), {}); });
     return real_ruling(context, block, std::move(judged.judgement));
   });
   return {whole.complete, encode(std::bit_cast<std::uint64_t>(&whole)), {}, whole.table, whole.table_bytes};

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "audit/round_trip.h"
+#include "fitted/widest.h"
 
 namespace driftway::scoring {
 namespace {
@@ -31,18 +32,12 @@ Point around_pole(Kilometres away, std::size_t direction) {
 Ticks ticks_of(Microseconds time) { return static_cast<Ticks>(time / RoundTrip::kUnit); }
 
 Offset Offset::between(const Point& claim, const Point& witness, Kilometres distance) {
-  static constexpr auto kStepsByKm = [] {
-    std::array<std::uint8_t, kSteps*(kSteps - 1)> by_km{};
-    for (std::size_t km = 0; km < by_km.size(); ++km) by_km[km] = (square_root(4 * km) + 1) / 2;
-    return by_km;
-  }();
-  static_assert(kRegion.value <= kStepsByKm.size());
   const std::int64_t x = claim.x;
   const std::int64_t y = claim.y;
   const std::int64_t east = x * witness.y - y * witness.x;
   const std::int64_t north =
       (x * x + y * y) / Point::kRadius * witness.z - (x * witness.x + y * witness.y) / Point::kRadius * claim.z;
-  return {kStepsByKm[distance.value], direction_of(north >> 16, east >> 16)};
+  return {step_at(distance), direction_of(north >> 16, east >> 16)};
 }
 
 Rivals::Rivals(const LatencyModel& model, Subject subject) {
@@ -65,21 +60,16 @@ Rivals::Rivals(const LatencyModel& model, Subject subject) {
   }
 }
 
-void Tally::add(Offset witness, Ticks time, std::uint16_t voice) {
+DRIFTWAY_WIDEST void Tally::add(Offset witness, Ticks time, std::uint16_t voice) {
   const auto narrow = static_cast<std::int16_t>(std::clamp(time, 0, kLongestFloor));
   for (std::size_t circle = first_circle_; circle < kCircles; ++circle) {
     const Rivals::View view = rivals_->from(witness, circle);
-    if (view.least_floor < 0) continue;
-    std::array<std::uint16_t, kDirections> cast{};
 #pragma GCC unroll 2
-    for (std::size_t way = 0; way < kDirections; ++way) cast[way] = view.weights[way] * voice;
-#pragma GCC unroll 2
-    for (std::size_t way = 0; way < kDirections; ++way) weight_[circle][way] += cast[way];
-    if (narrow < view.least_floor) continue;
-#pragma GCC unroll 2
-    for (std::size_t way = 0; way < kDirections; ++way) cast[way] = narrow < view.floors[way] ? 0 : cast[way];
-#pragma GCC unroll 2
-    for (std::size_t way = 0; way < kDirections; ++way) against_[circle][way] += cast[way];
+    for (std::size_t way = 0; way < kDirections; ++way) {
+      const std::uint16_t cast = view.weights[way] * voice;
+      weight_[circle][way] += cast;
+      against_[circle][way] += static_cast<std::uint16_t>(narrow < view.floors[way] ? 0 : cast);
+    }
   }
 }
 

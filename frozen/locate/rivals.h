@@ -32,7 +32,15 @@ struct Offset {
   std::uint8_t step = 0;  // The root of the distance in km, rounded: fine nearby, and coarse far away.
   std::uint8_t direction = 0;
 
-  static Offset between(const Point& claim, const Point& witness, Kilometres distance);  // Less than kRegion apart.
+  static std::uint8_t step_at(Kilometres distance) { return kStepsByKm[distance.value]; }  // Less than kRegion.
+  static Offset between(const Point& claim, const Point& witness, Kilometres distance);    // Less than kRegion apart.
+
+  static constexpr auto kStepsByKm = [] {
+    std::array<std::uint8_t, kSteps*(kSteps - 1)> by_km{};
+    for (std::size_t km = 0; km < by_km.size(); ++km) by_km[km] = (square_root(4 * km) + 1) / 2;
+    return by_km;
+  }();
+  static_assert(kRegion.value <= kStepsByKm.size());
 };
 
 // What a witness can tell. Its weight on a rival grows with that rival's lead over a typical answer from the claim.

@@ -5,17 +5,24 @@
 #include <atomic>
 #include <cstdint>
 #include <future>
+#include <system_error>
 #include <vector>
 
 namespace driftway {
+
+// While this points at a flag that is set, each loop below that this thread calls throws std::system_error.
+inline thread_local const std::atomic<bool>* loops_are_unwanted = nullptr;
 
 // Calls work(0) to work(count - 1) on up to `threads` threads, this one among them, and passes on an exception.
 // Under a limit on tasks it goes on with the threads that it gets.
 template <typename Work>
 void in_parallel(std::size_t count, std::size_t threads, const Work& work) {
   std::atomic<std::size_t> next = 0;
-  const auto take_turns = [&] {
-    for (std::size_t index = next++; index < count; index = next++) work(index);
+  const auto take_turns = [&, unwanted = loops_are_unwanted] {
+    for (std::size_t index = next++; index < count; index = next++) {
+      if (unwanted != nullptr && *unwanted) throw std::system_error(make_error_code(std::errc::operation_canceled));
+      work(index);
+    }
   };
   std::vector<std::future<void>> others;
   constexpr std::launch kOnAThreadIfOneIsLeft = std::launch::async | std::launch::deferred;
@@ -36,11 +43,15 @@ void in_batches(std::size_t count, const Work& work) {
   });
 }
 
+// In a large unit g++ runs out of room to inline, and would call even the least function for each of the rule's pairs.
+template <typename Work>
+[[gnu::flatten]] void in_turn(std::uint32_t first, std::uint32_t end, const Work& work) {
+  for (std::uint32_t index = first; index < end; ++index) work(index);
+}
+
 template <typename Work>
 void for_each_index(std::size_t count, const Work& work) {
-  in_batches(count, [&](std::uint32_t first, std::uint32_t end) {
-    for (std::uint32_t index = first; index < end; ++index) work(index);
-  });
+  in_batches(count, [&](std::uint32_t first, std::uint32_t end) { in_turn(first, end, work); });
 }
 
 // The values of value_of(0) to value_of(count - 1).

@@ -25,6 +25,9 @@ struct Auditee {
 using Explain = std::function<Explainer(const AuditParameters& parameters, std::vector<Auditee> auditees,
                                         const Draw& draw, const Measurements& measurements, Epoch epoch)>;
 
+struct Assessment;
+using JudgeAgain = std::function<Assessment(const Measurements& measurements)>;
+
 // Each list is by relay, and counts only if the epoch is complete.
 struct Assessment {
   bool complete = false;  // False if there were too few measurements to judge by.
@@ -33,6 +36,9 @@ struct Assessment {
   std::vector<Families> vouched;        // The addresses on which its claim is verified.
   // May be empty. For the same inputs it is Rules::explain, less the findings, and far quicker.
   Explain explain_again;
+  // May be empty. It is Rules::judge with other measurements and all else the same, but quicker. It holds over a
+  // kilobyte for each relay, so its own result lacks this.
+  JudgeAgain judge_again;
 };
 
 // Version 4 in that form. Standing that an older rule left is carried over when it is first read, so it may wait

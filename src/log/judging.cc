@@ -17,12 +17,13 @@ Measurements measurements_of(const Context& context, const Body& body) {
   return measurements;
 }
 
-Judged judgement_of(const Context& context, const Measurements& measurements) {
+Judged judgement_of(const Context& context, const Measurements& measurements, const JudgeAgain& again) {
   if (!context.takes_reports() || context.schedule_failure) return {.failure = context.schedule_failure};
   Judged judged;
   judged.failure = rule_failure_of([&] {
-    judged.judgement =
-        context.rules->judge(context.genesis().audit, context.subjects(), context.draw, measurements, context.epoch());
+    judged.judgement = again ? again(measurements)
+                             : context.rules->judge(context.genesis().audit, context.subjects(), context.draw,
+                                                    measurements, context.epoch());
   });
   return judged;
 }

@@ -13,6 +13,7 @@ struct Judged {
   std::optional<std::string> failure;  // See rule_failure_of. The judgement is then incomplete.
 };
 
-Judged judgement_of(const Context& context, const Measurements& measurements);
+// `again` is empty, or from an earlier judgement in this context.
+Judged judgement_of(const Context& context, const Measurements& measurements, const JudgeAgain& again = {});
 
 }  // namespace driftway

@@ -45,6 +45,7 @@ Ruling rule_on(const Context& context, const Block& block) {
 }
 
 Ruling rule_on(const Context& context, const Block& block, Assessment judgement) {
+  judgement.judge_again = {};  // To make room for the next state.
   const State& state = context.state;
   const Bitmap unlisted = inclusion_of(context, block.body[Section::kLists]).unlisted;
   withhold_unlisted(judgement, context, unlisted);

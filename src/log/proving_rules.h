@@ -2,6 +2,7 @@
 // released, so a change here must leave its bytes alone: tests/log/released_rules_test.cc holds them.
 #pragma once
 
+#include "base/parallel.h"
 #include "log/rules.h"
 
 namespace driftway {
@@ -70,16 +71,9 @@ class ProvingRules {
             .judge =
                 [&weights](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& drawn,
                            const Measurements& measurements, Epoch epoch) {
-                  const std::vector<Subject> subjects = subjects_of(auditees);
-                  auto judgement = Version::judge(parameters.model, weights, subjects, draw_of(drawn, subjects),
-                                                  measurements, epoch);
-                  Assessment assessment{
-                      judgement.complete, std::move(judgement.findings), {}, std::move(judgement.vouched)};
-                  const std::uint32_t hearing = last_hearing(auditees) + 1;
-                  assessment.standings.reserve(subjects.size());
-                  for (const Standing& standing : judgement.standings)
-                    assessment.standings.push_back(kept_after(hearing, standing));
-                  assessment.explain_again = explain_by(weights, std::move(judgement.notes));
+                  JudgeAgain judge = judge_of(parameters, weights, auditees, drawn, epoch);
+                  Assessment assessment = judge(measurements);
+                  assessment.judge_again = std::move(judge);
                   return assessment;
                 },
             .explain = explain_by(weights, nullptr),
@@ -109,6 +103,22 @@ class ProvingRules {
     std::uint32_t last = 0;
     for (const Auditee& each : auditees) last = std::max(last, Memory::hearing_in(each.standing.memory));
     return last;
+  }
+
+  static JudgeAgain judge_of(const AuditParameters& parameters, const Weights& weights,
+                             std::span<const Auditee> auditees, const Draw& drawn, Epoch epoch) {
+    std::vector<Subject> subjects = subjects_of(auditees);
+    OwnDraw own = draw_of(drawn, subjects);
+    const auto judge = std::make_shared<const typename Version::Judge>(parameters.model, weights, std::move(subjects),
+                                                                       std::move(own), epoch);
+    return [&weights, judge, hearing = last_hearing(auditees) + 1](const Measurements& measurements) {
+      auto judgement = (*judge)(measurements);
+      return Assessment{
+          judgement.complete, std::move(judgement.findings),
+          map_indices(judgement.standings.size(),
+                      [&](std::uint32_t relay) { return kept_after(hearing, judgement.standings[relay]); }),
+          std::move(judgement.vouched), explain_by(weights, std::move(judgement.notes))};
+    };
   }
 
   static KeptStanding kept_after(std::uint32_t hearing, Standing standing) {

@@ -14,10 +14,30 @@ struct Fifth {
   using Weights = rule5::Weights;
   using Notes = rule5::Notes;
 
+  class Judge {
+   public:
+    Judge(LatencyModel model, const Weights& weights, std::vector<Subject> subjects, Draw drawn, Epoch epoch)
+        : model_(std::move(model)),
+          weights_(weights),
+          subjects_(std::move(subjects)),
+          draw_(std::move(drawn)),
+          epoch_(epoch) {}
+
+    rule5::Judgement operator()(const Measurements& measurements) const {
+      return rule5::judge(model_, weights_, subjects_, draw_, measurements, epoch_);
+    }
+
+   private:
+    LatencyModel model_;
+    const Weights& weights_;
+    std::vector<Subject> subjects_;
+    Draw draw_;
+    Epoch epoch_;
+  };
+
   static constexpr std::uint8_t kNumber = 5;
   static constexpr std::size_t kRings = rule5::kRings;
   static constexpr auto draw = rule5::draw;
-  static constexpr auto judge = rule5::judge;
   static constexpr auto explain = rule5::explain;
 
   static std::vector<Subject> heirs(std::span<const Auditee> older) {

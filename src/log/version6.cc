@@ -13,12 +13,12 @@ struct Sixth {
   using Draw = rule6::Draw;
   using Towns = rule6::Towns;
   using Weights = rule6::Weights;
+  using Judge = rule6::Judge;
   using Notes = rule6::Notes;
 
   static constexpr std::uint8_t kNumber = 6;
   static constexpr std::size_t kRings = rule6::kRings;
   static constexpr auto draw = rule6::draw;
-  static constexpr auto judge = rule6::judge;
   static constexpr auto explain = rule6::explain;
 
   static std::vector<Subject> heirs(std::span<const Auditee> older) {

@@ -13,25 +13,20 @@ constexpr Ticks kSlowestVoter = 7 * kMs;
 class Voters {
  public:
   Voters(const Evidence& evidence, std::span<const Footing> footings)
-      : evidence_(evidence), centres_(map_indices(evidence.size(), [&](std::uint32_t relay) -> const Point* {
-          const Footing& footing = footings[relay];
-          const bool votes = evidence.may_speak(relay) && !footing.in_doubt() && footing.line <= kSlowestVoter;
-          return votes ? &centre_of(relay) : nullptr;
+      : evidence_(evidence), votes_(map_indices(evidence.size(), [&](std::uint32_t relay) -> std::uint8_t {
+          return evidence.may_speak(relay) && !footings[relay].in_doubt() && footings[relay].line <= kSlowestVoter;
         })) {}
 
   void vote_on(std::uint32_t relay, std::uint16_t voice, scoring::Tally& tally) const {
-    for (const Timing timing : evidence_.timings_of(relay, {kNextTownKm, scoring::kRegion.value - 1})) {
-      if (centres_[timing.partner] == nullptr || !timing.theirs.asked()) continue;
-      tally.add(scoring::Offset::between(centre_of(relay), *centres_[timing.partner], {timing.km}),
-                timing.theirs.unmarked().units, voice);
+    for (const Timing timing : evidence_.timings_of(relay, kRegion)) {
+      if (votes_[timing.partner] != 0 && timing.theirs.asked())
+        tally.add(timing.offset(), timing.theirs.unmarked().units, voice);
     }
   }
 
  private:
-  const Point& centre_of(std::uint32_t relay) const { return evidence_.draw.towns.centres[evidence_.town_of(relay)]; }
-
   const Evidence& evidence_;
-  std::vector<const Point*> centres_;  // By relay: its town's, if it has a vote.
+  std::vector<std::uint8_t> votes_;  // By relay: whether it has one.
 };
 
 }  // namespace

@@ -1,17 +1,11 @@
 #include "rule/evidence.h"
 
 #include <algorithm>
-#include <numeric>
 
-#include "audit/pairs.h"
-#include "base/error.h"
 #include "base/parallel.h"
-#include "geo/zone_map.h"
 
 namespace driftway::rule6 {
 namespace {
-
-constexpr std::int32_t kMisplacedKm = 115;  // A claim may be 100 km off, and a stranger's 15.
 
 // Of its 12 strangers. If 15% of the roster collude, so many of them do in under one epoch in 10,000.
 constexpr int kAccusers = 8;
@@ -19,68 +13,33 @@ static_assert(kRings == 6);
 
 }  // namespace
 
-Curve::Curve(const LatencyModel& model) {
-  for (Kilometres km; km <= kFarthest; ++km.value) {
-    ticks_by_km_.push_back(model.at(km).fastest / RoundTrip::kUnit);
-    if (km.value <= kFalseKm) km_by_ticks_.resize(ticks_by_km_.back(), km.value);
-  }
-  km_by_ticks_.push_back(kFalseKm);
-}
-
-// A time in one byte may be 2% less than was measured.
-bool Timing::beats_light() const {
-  return theirs.answered() && theirs.unmarked().time() * 51 / 50 < fibre_time({km - kMisplacedKm});
-}
-
-Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, const Draw& drawn,
-                   const Measurements& reports)
-    : curve(model),
-      rivals(model, scoring::Rivals::Subject::kCohort),
-      subjects(roster),
-      draw(drawn),
-      own_(reports),
-      theirs_(incoming(drawn.schedule, reports)),
-      km_(reports.size()),
-      outward_(reports.size()),
-      rows_(size()) {
-  const auto points =
-      map_indices(size(), [&](std::uint32_t relay) { return point_at(subjects[relay].claim.position); });
-  for (const Subject& subject : subjects)
-    traits_.push_back(
-        {{}, subject.standing.record.witness, subject.is_unlisted, subject.families, subject.standing.tag});
-  in_batches(size(), [&](std::uint32_t first, std::uint32_t end) {
-    std::vector<Column> columns(size(), kNoColumn);
-    for (std::uint32_t relay = first; relay < end; ++relay) {
-      rows_[relay] = lay_out(relay, points, columns);
-      traits_[relay].bar = find_bar(relay);
+Evidence::Evidence(std::shared_ptr<const Docket> prepared, const Measurements& reports)
+    : docket_(std::move(prepared)), times_(reports.size()), traits_(map_indices(size(), [&](std::uint32_t relay) {
+        const Subject& subject = subjects[relay];
+        const bool is_gone = record(relay).absence >= 7 * kDay || (subject.is_unlisted && subject.is_dormant);
+        return Traits{.families = subject.families,
+                      .is_witness = record(relay).witness,
+                      .is_unlisted = subject.is_unlisted,
+                      .counts_as_witness = record(relay).witness && !is_gone};
+      })) {
+  const Schedule& schedule = draw.schedule;
+  for_each_index(size(), [&](std::uint32_t relay) {
+    const std::uint32_t first = schedule.first[relay];
+    for (std::uint32_t entry = first; entry < schedule.first[relay + 1]; ++entry) {
+      const Docket::Route route = docket.routes[entry];
+      times_[first + route.pairing] = {reports[schedule.first[schedule.partners[entry].value] + route.mirror],
+                                       reports[entry]};
     }
   });
+  const std::vector bars = map_indices(size(), [&](std::uint32_t relay) { return find_bar(relay); });
+  for (std::uint32_t relay = 0; relay < size(); ++relay) impose(relay, bars[relay]);
   bar_rare_families();
 }
 
-// `columns` is by relay, and is left as it was, with no column for anybody.
-Evidence::Row Evidence::lay_out(std::uint32_t relay, std::span<const Point> points, std::span<Column> columns) {
-  static const std::vector kBeltByKm = map_indices(kFarthest.value + 1, [](std::int32_t km) -> std::uint8_t {
-    return std::ranges::lower_bound(Belt::kEdgesKm, km) - Belt::kEdgesKm.begin() - 1;
-  });
-  const std::span partners = draw.schedule.partners_of({relay});
-  require(partners.size() < kNoColumn, "a relay has over 65,534 partners");
-  const std::span km = std::span(km_).subspan(draw.schedule.first[relay], partners.size());
-  const std::span outward = std::span(outward_).subspan(draw.schedule.first[relay], partners.size());
-  Row row{};
-  for (std::size_t column = 0; column < partners.size(); ++column) {
-    km[column] = distance(points[relay], points[partners[column].value]).value;
-    columns[partners[column].value] = column;
-  }
-  for (const std::uint16_t each : km) ++row.edges[kBeltByKm[each]];
-  std::partial_sum(row.edges.begin(), row.edges.end(), row.edges.begin());
-  for (std::size_t column = partners.size(); column-- > 0;) outward[--row.edges[kBeltByKm[km[column]]]] = column;
-
-  const auto column_of = [&](std::uint32_t other) { return other == Draw::kNobody ? kNoColumn : columns[other]; };
-  std::ranges::transform(draw.panels[relay], row.panel.begin(), column_of);
-  std::ranges::transform(draw.strangers[relay], row.strangers.begin(), column_of);
-  for (const RelayIndex partner : partners) columns[partner.value] = kNoColumn;
-  return row;
+void Evidence::impose(std::uint32_t relay, std::optional<Reason> bar) {
+  Traits& traits = traits_[relay];
+  traits.bar = bar;
+  traits.may_speak = traits.is_witness && !traits.is_unlisted && !bar;
 }
 
 // A relay meets only those who share an address family with it. With IPv6 alone it could so keep out of the sight of
@@ -103,16 +62,16 @@ void Evidence::bar_rare_families() {
         lead += chord_squared(draw.towns.centres[town], draw.towns.centres[own]) <= around ? leads[town] : 0;
       is_rare[own] = lead < 0;
     }
-    if (*is_rare[own]) traits_[relay].bar = Reason::kTooFewWitnesses;
+    if (*is_rare[own]) impose(relay, Reason::kTooFewWitnesses);
   }
 }
 
 std::optional<Reason> Evidence::find_bar(std::uint32_t relay) const {
-  if (!in_country(subjects[relay].claim)) return Reason::kOutsideCountry;
+  if (docket.is_in_country[relay] == 0) return Reason::kOutsideCountry;
   int asked = 0;
   int answered = 0;
   bool has_filed = false;
-  for (const Timing timing : timings_of(relay)) {
+  for (const Timing timing : timings_of(relay, kAnywhere)) {
     asked += timing.theirs.asked() ? 1 : 0;
     has_filed |= timing.own.answered();
     answered += timing.theirs.answered() ? 1 : 0;

@@ -2,39 +2,17 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <ranges>
 
 #include "audit/finding.h"
-#include "frozen/locate/rivals.h"
-#include "geo/latency_model.h"
-#include "rule/draw.h"
+#include "rule/docket.h"
 
 namespace driftway::rule6 {
 
-using Ticks = std::int32_t;  // In RoundTrip::kUnit.
-inline constexpr Ticks kMs = Milliseconds{1} / RoundTrip::kUnit;
-inline constexpr std::int32_t kFalseKm = 1000;
 inline constexpr std::int32_t kProofKm = kFalseKm - 30;  // Both claims are rounded, and so is the time.
-inline constexpr std::int32_t kVouchingKm = 500;         // No true time from farther off is quick enough.
-inline constexpr std::int32_t kNextTownKm = 100;         // A nearer witness is a neighbour, whatever its town.
 inline constexpr std::uint8_t kDay = 24;                 // In epochs.
 inline constexpr int kWhole = scoring::kWhole;           // Shares are in thousandths.
-
-// The model's fastest curve, both ways.
-class Curve {
- public:
-  explicit Curve(const LatencyModel& model);
-
-  Ticks fastest(std::int32_t km) const { return ticks_by_km_[km]; }
-  // The farthest that an answer can have come from, or kFalseKm if that is less. So is it for no answer.
-  std::int32_t reach_km(RoundTrip time) const {
-    return km_by_ticks_[std::min<std::size_t>(time.unmarked().units, km_by_ticks_.size() - 1)];
-  }
-
- private:
-  std::vector<std::uint16_t> ticks_by_km_;
-  std::vector<std::uint16_t> km_by_ticks_;
-};
 
 // One pair, from one of its ends.
 struct Timing {
@@ -42,38 +20,31 @@ struct Timing {
   std::int32_t km = 0;  // Between the claims.
   RoundTrip theirs;     // What the partner reports of the relay.
   RoundTrip own;
-  std::uint32_t entry = 0;  // In Schedule::partners.
+  const Pairing* pairing = nullptr;
 
+  bool in_town() const { return pairing->in_town; }
+  scoring::Offset offset() const { return {scoring::Offset::step_at({km}), pairing->direction}; }  // Only in kRegion.
   // The slower of the answers, so that neither end can make the pair look quick alone.
   RoundTrip slower() const {
     if (!theirs.answered() || !own.answered()) return (own.answered() ? own : theirs).unmarked();
     return {std::max(theirs.unmarked().units, own.unmarked().units)};
   }
   bool has_silence() const { return theirs.units == RoundTrip::kNoAnswer || own.units == RoundTrip::kNoAnswer; }
-  bool beats_light() const;  // By the partner's report, even if both claims are a little off.
-};
-
-// The partners whose claims are beyond one distance and within another.
-struct Belt {
-  static constexpr std::array kEdgesKm = {
-      -1, 50, kNextTownKm, 200, 300, kVouchingKm, scoring::kRegion.value - 1, kFarthest.value};
-
-  consteval Belt(std::int32_t beyond_km, std::int32_t within_km) : first(edge_at(beyond_km)), end(edge_at(within_km)) {}
-  static consteval std::size_t edge_at(std::int32_t km, std::size_t edge = 0) {
-    return kEdgesKm.at(edge) == km ? edge : edge_at(km, edge + 1);
+  // By the partner's report, even if both claims are a little off. A time in one byte may be 2% less than was measured.
+  bool beats_light() const {
+    constexpr std::int32_t kMisplacedKm = 115;  // A claim may be 100 km off, and a stranger's 15.
+    return theirs.answered() && theirs.unmarked().time() * 51 / 50 < fibre_time({km - kMisplacedKm});
   }
-
-  std::size_t first;
-  std::size_t end;
 };
-
-inline constexpr Belt kNear{-1, kVouchingKm};
-inline constexpr Belt kAroundTown{-1, 200};  // It holds all of a relay's own town.
 
 // What it is made from must outlive it.
 class Evidence {
+  std::shared_ptr<const Docket> docket_;
+
  public:
-  Evidence(const LatencyModel& model, std::span<const Subject> roster, const Draw& drawn, const Measurements& reports);
+  Evidence(std::shared_ptr<const Docket> prepared, const Measurements& reports);
+  Evidence(const LatencyModel& model, std::span<const Subject> roster, const Draw& drawn, const Measurements& reports)
+      : Evidence(std::make_shared<const Docket>(model, roster, drawn), reports) {}
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(subjects.size()); }
   std::uint32_t town_of(std::uint32_t relay) const { return draw.towns.town_of[relay]; }
@@ -82,30 +53,27 @@ class Evidence {
 
   // In step with Schedule::partners_of.
   auto timings_of(std::uint32_t relay) const {
-    return std::views::iota(draw.schedule.first[relay], draw.schedule.first[relay + 1]) |
-           std::views::transform([this](std::uint32_t entry) { return timing_at(entry); });
+    return draw.schedule.part_of(docket.routes, {relay}) |
+           std::views::transform([row = row_of(relay, kAnywhere)](Docket::Route route) { return row(route.pairing); });
   }
-  // From one edge to the next outward, so that a branch on the distance is nearly free.
+  // From one edge to the next outward.
   auto timings_of(std::uint32_t relay, Belt belt) const {
-    const std::uint32_t first = draw.schedule.first[relay];
-    const auto& edges = rows_[relay].edges;
-    return std::span(outward_.data() + first + edges[belt.first], edges[belt.end] - edges[belt.first]) |
-           std::views::transform([this, first](Column column) { return timing_at(first + column); });
+    const auto& edges = docket.edges[relay];
+    return std::views::iota(std::uint32_t{edges[belt.first]}, std::uint32_t{edges[belt.end]}) |
+           std::views::transform(row_of(relay, belt));
   }
-  // Empty if that place in Draw::panels or Draw::strangers holds no partner.
+  // Empty if that place in Draw::panels holds no partner.
   std::optional<Timing> with_panel(std::uint32_t relay, std::size_t slot) const {
-    return timing_in(relay, rows_[relay].panel[slot]);
-  }
-  std::optional<Timing> with_stranger(std::uint32_t relay, std::size_t seat) const {
-    return timing_in(relay, rows_[relay].strangers[seat]);
+    const Docket::Place place = docket.rows[relay].panel[slot];
+    return place == Docket::kNowhere ? std::nullopt : std::optional(row_of(relay)(place));
   }
   // How many of its strangers pass a test. One who has two of its seats counts once.
   int count_strangers(std::uint32_t relay, const auto& passes) const {
-    const auto& seats = rows_[relay].strangers;
+    const auto& seats = docket.rows[relay].strangers;
     int passed = 0;
-    for (const Column& column : seats) {
-      const std::optional<Timing> timing = timing_in(relay, column);
-      passed += timing && passes(*timing) && std::ranges::find(seats, column) == &column ? 1 : 0;
+    for (const Docket::Place& place : seats) {
+      if (place != Docket::kNowhere && passes(row_of(relay)(place)) && std::ranges::find(seats, place) == &place)
+        ++passed;
     }
     return passed;
   }
@@ -113,15 +81,11 @@ class Evidence {
   // Why no witness could get it verified: kOutsideCountry, kOffline, kContradicted or kTooFewWitnesses.
   std::optional<Reason> bar(std::uint32_t relay) const { return traits_[relay].bar; }
   bool is_witness(std::uint32_t relay) const { return traits_[relay].is_witness; }
-  bool may_speak(std::uint32_t relay) const { return is_witness(relay) && !traits_[relay].is_unlisted && !bar(relay); }
+  bool may_speak(std::uint32_t relay) const { return traits_[relay].may_speak; }
   Families families(std::uint32_t relay) const { return traits_[relay].families; }
-  std::uint16_t tag(std::uint32_t relay) const { return traits_[relay].tag; }
   // Present or not. One that has been gone for a week does not, nor one whose room in the directory another has taken.
-  bool counts_as_witness(std::uint32_t relay) const {
-    const Subject& subject = subjects[relay];
-    return record(relay).witness && record(relay).absence < 7 * kDay && !(subject.is_unlisted && subject.is_dormant);
-  }
-  bool is_absent(std::uint32_t relay) const { return bar(relay) == Reason::kOffline || subjects[relay].is_unlisted; }
+  bool counts_as_witness(std::uint32_t relay) const { return traits_[relay].counts_as_witness; }
+  bool is_absent(std::uint32_t relay) const { return bar(relay) == Reason::kOffline || traits_[relay].is_unlisted; }
 
   // Whether a time from so far off shows its other end to be within kProofKm of its claim.
   bool is_quick(std::int32_t km, RoundTrip time) const {
@@ -129,45 +93,55 @@ class Evidence {
   }
   bool is_quick(std::int32_t km, Ticks time) const { return km <= kVouchingKm && time < curve.fastest(kProofKm - km); }
 
-  const Curve curve;
-  const scoring::Rivals rivals;
-  const std::span<const Subject> subjects;
-  const Draw& draw;
+  const Docket& docket = *docket_;
+  const Curve& curve = docket.curve;
+  const scoring::Rivals& rivals = docket.rivals;
+  const std::span<const Subject> subjects = docket.subjects;
+  const Draw& draw = docket.draw;
 
  private:
-  using Column = std::uint16_t;  // In a study with trusted witnesses, a host can have thousands of partners.
-  static constexpr Column kNoColumn = UINT16_MAX;
-
-  // Places in a relay's list of partners.
+  struct Times {
+    RoundTrip theirs;
+    RoundTrip own;
+  };
   struct Row {
-    std::array<Column, Belt::kEdgesKm.size()> edges;  // In outward_.
-    std::array<Column, kSlots> panel;
-    std::array<Column, 2 * kRings> strangers;
+    const Pairing* pairings;
+    const Times* times;
+
+    Timing operator()(std::uint32_t place) const {
+      return {pairings[place].partner, pairings[place].km, times[place].theirs, times[place].own, &pairings[place]};
+    }
   };
   // What every pair asks about a partner. Unlike the subjects, all of these fit in a core's cache.
   struct Traits {
     std::optional<Reason> bar;
-    bool is_witness;
-    bool is_unlisted;
     Families families;
-    std::uint16_t tag;
+    bool is_witness : 1;
+    bool is_unlisted : 1;
+    bool counts_as_witness : 1;
+    bool may_speak : 1;
   };
 
-  Timing timing_at(std::uint32_t entry) const {
-    return {draw.schedule.partners[entry].value, km_[entry], theirs_[entry], own_[entry], entry};
+  Row row_of(std::uint32_t relay) const {
+    return {docket.pairings.data() + draw.schedule.first[relay], times_.data() + draw.schedule.first[relay]};
   }
-  std::optional<Timing> timing_in(std::uint32_t relay, Column column) const {
-    return column == kNoColumn ? std::nullopt : std::optional(timing_at(draw.schedule.first[relay] + column));
+  // Passes go by the roster, in steps that the processor cannot foresee. So this asks for a later relay's belt.
+  Row row_of(std::uint32_t relay, Belt belt) const {
+    constexpr std::uint32_t kAhead = 3;
+    const std::uint32_t later = std::min(relay + kAhead, size() - 1);
+    const Row row = row_of(later);
+    const std::uint32_t end = docket.edges[later][belt.end];
+    for (std::uint32_t place = docket.edges[later][belt.first]; place < end; place += 64 / sizeof(Pairing)) {
+      __builtin_prefetch(row.pairings + place);
+      __builtin_prefetch(row.times + place);
+    }
+    return row_of(relay);
   }
-  Row lay_out(std::uint32_t relay, std::span<const Point> points, std::span<Column> columns);
   std::optional<Reason> find_bar(std::uint32_t relay) const;
+  void impose(std::uint32_t relay, std::optional<Reason> bar);
   void bar_rare_families();
 
-  const Measurements& own_;
-  Measurements theirs_;
-  std::vector<std::uint16_t> km_;
-  std::vector<Column> outward_;
-  std::vector<Row> rows_;
+  std::vector<Times> times_;  // In step with Docket::pairings.
   std::vector<Traits> traits_;
 };
 

@@ -38,7 +38,7 @@ class SecondAddresses {
 
   bool is_heard(std::uint32_t relay) const {
     int lead = 0;
-    for (const Timing timing : evidence_.timings_of(relay))
+    for (const Timing timing : evidence_.timings_of(relay, kAnywhere))
       lead += !has_tried(timing) ? 0 : timing.theirs.is_ipv4_only() ? -1 : 1;
     return lead > 0;
   }
@@ -58,13 +58,11 @@ class SecondAddresses {
 
   // As in bearings.h, by those who tried IPv6.
   bool is_placed(std::uint32_t relay) const {
-    const std::vector<Point>& centres = evidence_.draw.towns.centres;
     scoring::Tally tally(evidence_.rivals);
-    for (const Timing timing : evidence_.timings_of(relay, {kNextTownKm, scoring::kRegion.value - 1})) {
+    for (const Timing timing : evidence_.timings_of(relay, kRegion)) {
       if (!has_tried(timing) || !proof_.is_believed(timing.partner)) continue;
-      const Point& there = centres[evidence_.town_of(timing.partner)];
-      tally.add(scoring::Offset::between(centres[evidence_.town_of(relay)], there, {timing.km}),
-                timing.theirs.is_ipv4_only() ? RoundTrip::kNoAnswer : timing.theirs.units, scoring::Rivals::kFullVoice);
+      tally.add(timing.offset(), timing.theirs.is_ipv4_only() ? RoundTrip::kNoAnswer : timing.theirs.units,
+                scoring::Rivals::kFullVoice);
     }
     return tally.proof() >= kPlacingBearing;
   }

@@ -27,7 +27,8 @@ bool is_beyond(int lost, int kept, int chance) {
 }  // namespace
 
 Losses::Losses(const Evidence& evidence, std::span<const Footing> footings)
-    : evidence_(evidence), pasts_(pasts_of(evidence)), shares_(evidence.size()), reported_(evidence.size()) {
+    : evidence_(evidence), shares_(evidence.size()), reported_(evidence.size()) {
+  for (std::uint8_t code = 0; code < Slot::kUntimed; ++code) times_by_code_[code] = time_of_code(code);
   drifts_ = map_indices(evidence.size(), [&](std::uint32_t relay) { return find_drift(relay, footings[relay].line); });
   lateness_ = map_indices(evidence.size(), [&](std::uint32_t relay) { return find_lateness(relay); });
   town_lateness_ = medians_by_town(evidence, [&](std::uint32_t relay) {
@@ -38,9 +39,8 @@ Losses::Losses(const Evidence& evidence, std::span<const Footing> footings)
 }
 
 std::optional<Ticks> Losses::least(const Timing& timing) const {
-  static const auto kTimes = map_indices(Slot::kUntimed, [](std::uint32_t code) { return time_of_code(code); });
-  const std::uint8_t code = pasts_[timing.entry].least;
-  return code == Slot::kUntimed ? std::nullopt : std::optional(kTimes[code]);
+  const std::uint8_t code = timing.pairing->least;
+  return code == Slot::kUntimed ? std::nullopt : std::optional(times_by_code_[code]);
 }
 
 bool Losses::was_quick(const Timing& timing) const {
@@ -77,7 +77,7 @@ Ticks Losses::find_drift(std::uint32_t relay, Ticks line) const {
 int Losses::find_lateness(std::uint32_t relay) const {
   int pairs = 0;
   int late = 0;
-  for (const Timing timing : evidence_.timings_of(relay, {kNextTownKm, scoring::kRegion.value - 1})) {
+  for (const Timing timing : evidence_.timings_of(relay, kRegion)) {
     const std::optional<Ticks> before = least(timing);
     if (!before || !timing.theirs.asked() || !evidence_.may_speak(timing.partner)) continue;
     ++pairs;
@@ -91,7 +91,7 @@ void Losses::count_in_town(std::uint32_t relay, std::span<const Footing> footing
   int kept = 0;
   int lost = 0;
   for (const Timing timing : evidence_.timings_of(relay, kAroundTown)) {
-    if (!evidence_.are_neighbours(relay, timing.partner) || evidence_.bar(timing.partner)) continue;
+    if (!timing.in_town() || evidence_.bar(timing.partner)) continue;
     LossCount both;
     for (const RoundTrip report : {timing.theirs, timing.own}) add(relay, timing, report, both);
     kept += both.kept > 0 ? 1 : 0;

@@ -51,7 +51,7 @@ class Losses {
   void find_chances(std::span<const Footing> footings);
 
   const Evidence& evidence_;
-  std::vector<Slot> pasts_;  // In step with Schedule::partners.
+  std::array<Ticks, Slot::kUntimed> times_by_code_;
   std::vector<Ticks> drifts_;
   std::vector<int> lateness_;
   std::vector<int> shares_;

@@ -17,7 +17,7 @@ using Opinion = Vector<kOutputs>;
 Opinion joint_opinion(const Opinion& one, const Opinion& other);
 
 std::vector<Opinion> opinions_of(const Weights& weights, std::span<const Subject> subjects, const Schedule& schedule,
-                                 const Inputs& inputs);
+                                 Inputs inputs);
 
 // The next Repute::memory.
 std::array<std::int8_t, 2 * kOutputs> memory_with(const Standing& standing, const Opinion& opinion);

@@ -35,30 +35,6 @@ Ticks time_of_code(std::uint8_t code) {
   return static_cast<Ticks>(from_log_scale(code * kCodeStep + on_log_scale(kOffset)) - kOffset);
 }
 
-Slot remembered(const Evidence& evidence, std::uint32_t relay, std::size_t slot) {
-  const Slot& kept = evidence.subjects[relay].standing.panel[slot];
-  const std::uint32_t partner = evidence.draw.panels[relay][slot];
-  return partner != Draw::kNobody && kept.tag != 0 && kept.tag == evidence.tag(partner) ? kept : Slot{};
-}
-
-std::vector<Slot> pasts_of(const Evidence& evidence) {
-  const Schedule& schedule = evidence.draw.schedule;
-  std::vector<Slot> pasts(schedule.partners.size());
-  for_each_index(evidence.size(), [&](std::uint32_t relay) {
-    for (std::size_t slot = 0; slot < kSlots; ++slot) {
-      if (const auto timing = evidence.with_panel(relay, slot))
-        pasts[timing->entry] = remembered(evidence, relay, slot);
-    }
-  });
-  // Partners ascend, so each relay's entries are met in their order.
-  std::vector<std::uint32_t> next = schedule.first;
-  for (std::size_t entry = 0; entry < pasts.size(); ++entry) {
-    const std::uint32_t mirror = next[schedule.partners[entry].value]++;
-    if (pasts[entry].tag != 0) pasts[mirror] = pasts[entry];
-  }
-  return pasts;
-}
-
 std::vector<Standing> aged_standings(const Evidence& evidence) {
   const std::vector<std::uint16_t> tags = tags_of(evidence.subjects);
   return map_indices(evidence.size(), [&](std::uint32_t relay) {
@@ -67,7 +43,7 @@ std::vector<Standing> aged_standings(const Evidence& evidence) {
     standing.tag = tags[relay];
     if (evidence.bar(relay)) return standing;  // Nobody sheds its past by keeping out of sight.
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
-      Slot& kept = standing.panel[slot] = remembered(evidence, relay, slot);
+      Slot& kept = standing.panel[slot] = evidence.docket.remembered(relay, slot);
       const std::optional<Timing> timing = evidence.with_panel(relay, slot);
       if (!timing) continue;
       kept.tag = tags[timing->partner];

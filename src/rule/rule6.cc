@@ -25,31 +25,48 @@ bool is_complete(const Schedule& schedule, const Measurements& measurements, std
   return relays == 1 || 2 * measured > expected;
 }
 
-Judgement judge(const LatencyModel& model, const Weights& weights, std::span<const Subject> subjects, const Draw& drawn,
-                const Measurements& measurements, Epoch epoch) {
-  Judgement judgement{.complete = is_complete(drawn.schedule, measurements, subjects)};
+Judge::Judge(LatencyModel model, const Weights& weights, std::vector<Subject> subjects, Draw drawn, Epoch epoch)
+    : model_(std::move(model)),
+      weights_(weights),
+      subjects_(std::move(subjects)),
+      draw_(std::move(drawn)),
+      epoch_(epoch) {
+  for (const Subject& subject : subjects_)
+    proofs_left_.emplace_back(subject.standing.record.proof_left, subject.standing.repute.proof_left);
+  age_proofs(subjects_, epoch);
+  docket_ = std::make_shared<const Docket>(model_, subjects_, draw_);
+}
+
+Judgement Judge::operator()(const Measurements& measurements) const {
+  Judgement judgement{.complete = is_complete(draw_.schedule, measurements, subjects_)};
   if (!judgement.complete) {
-    for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
+    for (auto left = proofs_left_.begin(); const Subject& subject : subjects_) {
+      Standing& standing = judgement.standings.emplace_back(subject.standing);
+      std::tie(standing.record.proof_left, standing.repute.proof_left) = *left++;
+    }
     return judgement;
   }
-  std::vector<Subject> aged(subjects.begin(), subjects.end());
-  age_proofs(aged, epoch);
-  const Evidence evidence(model, aged, drawn, measurements);
-  const Hearing hearing(evidence, weights);
-  judgement.findings = findings_of(model, hearing);
+  const Evidence evidence(docket_, measurements);
+  const Hearing hearing(evidence, weights_);
+  judgement.findings = findings_of(model_, hearing);
   judgement.standings = aged_standings(evidence);
-  for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
+  for (std::uint32_t relay = 0; relay < subjects_.size(); ++relay) {
     Finding& finding = judgement.findings[relay];
     Standing& standing = judgement.standings[relay];
     const bool is_verified = finding.status == Status::kVerified;
-    standing.judged_in = epoch;
+    standing.judged_in = epoch_;
     standing.record = hearing.records[relay];
-    standing.repute = with_finding(hearing.reputes[relay], is_verified, epoch);
+    standing.repute = with_finding(hearing.reputes[relay], is_verified, epoch_);
     finding.since = standing.repute.verified_since;
     judgement.vouched.push_back(is_verified ? standing.repute.proved_on : 0);
   }
   judgement.notes = std::make_shared<const Notes>(hearing.notes());
   return judgement;
+}
+
+Judgement judge(const LatencyModel& model, const Weights& weights, std::span<const Subject> subjects, const Draw& drawn,
+                const Measurements& measurements, Epoch epoch) {
+  return Judge(model, weights, {subjects.begin(), subjects.end()}, drawn, epoch)(measurements);
 }
 
 }  // namespace driftway::rule6

@@ -2,6 +2,7 @@
 // docs/verdict.md states the rule. In the order in which to read them:
 //
 //   draw.h      who times whom
+//   docket.h    what is known of each pair before the reports
 //   evidence.h  the reports, and who is offline or rejected
 //   dissent.h   who is at odds with its town; bearings.h is what other towns say of that
 //   jury.h      whom no number of keys outvotes; losses.h and elders.h are what it goes by
@@ -32,7 +33,27 @@ struct Judgement {
 // quarter. Without `subjects`, all are expected.
 bool is_complete(const Schedule& schedule, const Measurements& measurements, std::span<const Subject> subjects = {});
 
-// `drawn` is draw() of these subjects.
+// Judges one epoch, by any number of sets of reports. Threads may share it. Only the weights must outlive it.
+class Judge {
+ public:
+  // `drawn` is draw() of these subjects.
+  Judge(LatencyModel model, const Weights& weights, std::vector<Subject> subjects, Draw drawn, Epoch epoch);
+  Judge(const Judge&) = delete;
+  Judge& operator=(const Judge&) = delete;
+
+  Judgement operator()(const Measurements& measurements) const;
+
+ private:
+  LatencyModel model_;
+  const Weights& weights_;
+  std::vector<Subject> subjects_;                                   // With their proofs aged,
+  std::vector<std::pair<std::uint8_t, std::uint8_t>> proofs_left_;  // which an incomplete epoch takes back.
+  Draw draw_;
+  Epoch epoch_;
+  std::shared_ptr<const Docket> docket_;
+};
+
+// By one set.
 Judgement judge(const LatencyModel& model, const Weights& weights, std::span<const Subject> subjects, const Draw& drawn,
                 const Measurements& measurements, Epoch epoch);
 
