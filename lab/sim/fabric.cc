@@ -78,6 +78,7 @@ void Fabric::connect(Host from, const Endpoint& endpoint, std::uint64_t boot) {
 }
 
 void Fabric::send(LinkId link, std::shared_ptr<const Bytes> message) {
+  if (on_send) on_send(*message);
   if (ends_.at(link.value).open) transmit(link.value ^ 1, std::move(message));
 }
 

@@ -51,6 +51,8 @@ class Fabric {
   std::optional<Host> far_host(LinkId link) const;
   std::vector<std::uint64_t> open_ends_of(Host host) const;  // The ids of its links.
 
+  std::function<void(const Bytes&)> on_send;  // A hook, called once for each link that a message is sent over.
+
  private:
   using Passed = std::function<void(Time)>;  // Told in advance when the last byte will be through.
 

@@ -96,7 +96,7 @@ Addresses Population::new_addresses(Families families) {
 
 Installation Population::empty_node(Families families) {
   return {.network = network_,
-          .settings = {.families = families, .recent_epochs = shape_.recent_epochs},
+          .settings = {.families = families, .recent_epochs = shape_.recent_epochs, .collectors = shape_.collectors},
           .directory = directory_,
           .addresses = new_addresses(families),
           .line = {.delay = Time(2 + dice_.below(70))}};

@@ -16,6 +16,7 @@ struct Shape {
   std::uint32_t newcomer_nodes = 0;  // Their relays are listed from the start, but are no founders, and so no regulars.
   std::uint32_t newcomer_relays = 0;
   std::uint32_t seats = 4;
+  std::size_t collectors = NodeSettings{}.collectors;
   std::vector<Families> families{kIpv4};  // The nodes take these in turn.
   bool address_for_each_relay = false;
   std::uint32_t closed_nodes = 0;  // The last so many honest hosts accept no links.

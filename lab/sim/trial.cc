@@ -106,6 +106,7 @@ TrialResult play(const Shape& shape, std::uint64_t seed, Dice dice, const TrialO
   Faults faults(simulation);
   FaultScheduler scheduler(simulation, faults, senders);
   for (Machine& machine : simulation.machines) machine.clock_error = simulation.timeline.draw(-kMostSkew, kMostSkew);
+  for (Machine& machine : simulation.machines) machine.extra_judging_time = Seconds{options.has_collectors ? 2 : 0};
 
   return result_of(simulation, adversary.mix, options, [&] {
     scheduler.rage(options.faulty_epochs * simulation.shape.epoch_length);
@@ -145,6 +146,7 @@ TrialResult result_of(Simulation& simulation, const TrickMix& mix, const TrialOp
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 's'};
   Shape shape = with_versions(with_addresses(draw_shape(dice, options.seats), {seed, 'a'}), seed);
+  if (options.has_collectors) shape.collectors = 1 + seed % 2;
   if (options.is_hourly) shape = with_epochs_of(shape, std::chrono::hours{1});
   try {
     return play(shape, seed, dice, options);

@@ -13,7 +13,8 @@ struct TrialOptions {
   std::uint32_t faulty_epochs = 12;
   std::size_t trace_lines = 60;
   bool is_hourly = false;
-  bool has_newcomers = false;  // Of a restart: they are most of the roster.
+  bool has_collectors = false;  // So few that a small committee uses them, and a judging that is slow enough.
+  bool has_newcomers = false;   // Of a restart: they are most of the roster.
 };
 
 struct TrialResult {

@@ -20,6 +20,7 @@ struct NodeSettings {
   std::uint32_t recent_epochs = 48;            // Kept whole by every node. A node further behind skips to the present.
   std::optional<TrustedCommittee> checkpoint;  // The node takes no log for current that does not pass through it.
   std::uint32_t spare_mbit = 0;  // How much of the line downloads may take. 0: the operator sets no limit.
+  std::size_t collectors = 32;   // See peers/collectors.h. Members should agree on it, so only tests change it.
 };
 
 }  // namespace driftway

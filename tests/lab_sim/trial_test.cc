@@ -20,6 +20,11 @@ TEST_P(Seed, KeepsEveryPromiseWithHourlyEpochs) {
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 
+TEST_P(Seed, KeepsEveryPromiseWithCollectors) {
+  const TrialResult result = run_trial(GetParam(), {.seats = 7, .faulty_epochs = 6, .has_collectors = true});
+  EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
+}
+
 // Each of the four disasters comes up alone, and twice with a turmoil.
 TEST_P(Seed, IsRestartedByOneCommand) {
   const TrialResult result = run_restart_trial(GetParam());

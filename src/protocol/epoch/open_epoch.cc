@@ -53,9 +53,9 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       view_timer_(*context_, roles_, outbox, peers, pool_, candidates_, local.archive),
       proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, changes_, change_supply_, candidates_,
                 dealer_.valid()),
-      voter_(*context_, outbox, pool_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_),
+      voter_(*context_, outbox, pool_, gossip_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_),
       speculation_(context_, roles_, local, outbox, pool_, journal_, cutoff_, dealer_.valid()),
-      sealer_(context_, roles_, outbox, peers, publisher_),
+      sealer_(context_, roles_, outbox, peers, pool_, gossip_, publisher_),
       decision_requests_(outbox, peers) {
   outbox.step_times = {};
   for (Block& block : journal_.restore(local.archive)) candidates_.restore(std::move(block));
@@ -192,6 +192,8 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
   for (const Part& item : items.parts) {
     if (topic.kind == Kind::kChange) change_supply_.offer(item);
     if (pool_.held(topic).has(item.slot)) continue;
+    // A vote of its own that the node has forgotten is worth hearing of at any time.
+    if (!gossip_.wants(topic) && !roles_.seats.contains({item.slot})) continue;
     if (topic.kind == Kind::kProposal && View{item.slot} > voter_.view() + 1) continue;
     if (topic.kind == Kind::kChange && !changes_.backs(item)) {
       changes_.set_aside(link, peers_.all().at(link).is_guest(), item);
@@ -343,16 +345,18 @@ void OpenEpoch::advance_until_decided() {
     publish_lists(unlisted);
     outbox_.note_step("listed");
   }
+  if (!candidates_.held().empty()) speculation_.on_valid_proposal(candidates_.find(candidates_.held().back()));
+  gossip_.expect_to_judge_until(speculation_.judging_ends());
   if (follows_votes()) voter_.advance();
   if (follows_votes() && !guard_.votes()) {  // Others may be able to get the block only through this node.
     candidates_.pursue(voter_.consensus().wanted_blocks(), context_->leader(voter_.view()));
   }
-  if (!candidates_.held().empty()) speculation_.on_valid_proposal(candidates_.find(candidates_.held().back()));
   speculation_.advance(gossip_);
 }
 
 // Clients wait for the table, so it has the core and the disk to itself for a moment.
 void OpenEpoch::advance_until_sealed() {
+  gossip_.expect_to_judge_until(speculation_.judging_ends());
   const bool is_served = local_.serves_table_of(context_->epoch());
   sealer_.advance(is_served ? &local_.table->seal.statement : nullptr);
   if (!sealer_.is_done() || (!is_served && context_->floods_tables() && sealer_.table().bytes)) return;
@@ -388,6 +392,7 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
   guard_.check_certificate(finalization, voter_.consensus());
   const Decision decision{block->header, finalization.vote.view, finalization.certificate};
   outbox_.note_step("decided");
+  gossip_.pass_on(Topic::of(finalization.vote), decision);
   outbox_.store(write_of(Table::kDecision, epoch, decision));
   outbox_.store(write_of(Table::kBlock, epoch, *block));
   if (!roles_.is_member())

@@ -79,6 +79,7 @@ void Sealer::advance(const Statement* served) {
   if (outcome_ && !seal_) {
     if (std::optional<Certificate> quorum = endorsements_.certificate(outcome_->statement.hash(), context.thresholds)) {
       seal_ = Seal{outcome_->statement, std::move(*quorum)};
+      gossip_.want_no_more({Kind::kEndorsement});
     }
   }
   for (const Statement* sealed : {served, seal_ ? &std::as_const(seal_->statement) : nullptr}) {
@@ -114,8 +115,17 @@ void Sealer::verify_openings() {
       [this](Verified verified) {
         verifying_ = false;
         verified_ = std::move(verified);
-        if (verified_.beacon) outbox_.note_step("beacon");
+        if (verified_.beacon) on_beacon();
       });
+}
+
+void Sealer::on_beacon() {
+  constexpr Topic kOpenings{Kind::kOpening};
+  outbox_.note_step("beacon");
+  Bitmap seats;
+  for (const auto& [seat, opening] : verified_.openings) seats.add(seat.value);
+  gossip_.want_no_more(kOpenings);
+  gossip_.pass_on(kOpenings, Items{context_->epoch(), kOpenings, pool_.copy(kOpenings, seats)});
 }
 
 // A seat in quarantine signs too: the statement follows from a final block, so it cannot contradict a lost one.

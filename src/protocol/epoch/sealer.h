@@ -15,11 +15,14 @@ class Sealer {
     std::shared_ptr<const Bytes> bytes;  // Null until the node has judged, and for an incomplete epoch.
   };
 
-  Sealer(std::shared_ptr<const Context> context, const Roles& roles, Outbox& outbox, Peers& peers, Publisher& publisher)
+  Sealer(std::shared_ptr<const Context> context, const Roles& roles, Outbox& outbox, Peers& peers, const Pool& pool,
+         Gossip& gossip, Publisher& publisher)
       : context_(std::move(context)),
         roles_(roles),
         outbox_(outbox),
         peers_(peers),
+        pool_(pool),
+        gossip_(gossip),
         publisher_(publisher),
         requests_(outbox, peers) {}
 
@@ -53,12 +56,15 @@ class Sealer {
 
   void on_opened(const Opened& opened);
   void verify_openings();
+  void on_beacon();
   void endorse();
 
   std::shared_ptr<const Context> context_;
   const Roles& roles_;
   Outbox& outbox_;
   const Peers& peers_;
+  const Pool& pool_;
+  Gossip& gossip_;
   Publisher& publisher_;
   Hedged<> requests_;
   std::shared_ptr<const Block> block_;

@@ -57,7 +57,7 @@ void Speculation::judge_the_pool() {
     const Measurements measurements = measurements_of(*context, std::exchange(body, {}));
     return judgement_of(*context, measurements);
   });
-  start(from_pool_.judgement);
+  start(from_pool_.judgement, [this, began = outbox_.now.steady] { forecast_took_ = outbox_.now.steady - began; });
 }
 
 // A node without a seat has not verified them. If one is malformed the sum fails, and no final block can ask for it.
@@ -80,15 +80,16 @@ Body Speculation::begin_body(Section section, const Bitmap& slots) {
 }
 
 template <typename Result>
-void Speculation::start(const std::shared_future<Result>& work) {
+void Speculation::start(const std::shared_future<Result>& work, std::function<void()> then) {
   const auto wait = [work] {
     work.wait();
     return true;
   };
+  const auto done = [then = std::move(then)](bool /*done*/) { then(); };
   if constexpr (std::is_same_v<Result, EncryptedShares>) {
-    outbox_.run(lifetime_, wait, [](bool /*done*/) {});
+    outbox_.run(lifetime_, wait, done);
   } else {
-    outbox_.run_judging(lifetime_, wait, [](bool /*done*/) {});
+    outbox_.run_judging(lifetime_, wait, done);
   }
 }
 
@@ -98,6 +99,7 @@ void Speculation::prepare(const std::shared_ptr<const Block>& block, const BySec
     prepared_.judgement = from_pool_.judgement;
   } else if (!block_ || block_->header.report_root != block->header.report_root) {
     outbox_.count("blocks_judged");
+    judging_ends_ = outbox_.now.steady + forecast_took_;
     prepared_.judgement = when_asked(
         [context = context_, block] { return judgement_of(*context, measurements_of(*context, block->body)); });
   }
@@ -116,7 +118,7 @@ void Speculation::on_valid_proposal(const std::shared_ptr<const Block>& block) {
   ++proposals_prepared_;
   prepare(block, pool_.slots_shared_with(block->body));
   start(prepared_.summed_dealings);
-  start(prepared_.ruling);
+  start(prepared_.ruling, [this] { judging_ends_ = {}; });
 }
 
 Precomputed Speculation::results_for(const std::shared_ptr<const Block>& block, const BySection<Bitmap>& pooled) {

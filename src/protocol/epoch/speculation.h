@@ -33,6 +33,9 @@ class Speculation {
   void advance(const Gossip& gossip);
   void on_valid_proposal(const std::shared_ptr<const Block>& block);
 
+  // When the judging that a proposal began should end, going by the last forecast. It is past if none is under way.
+  SteadyTime judging_ends() const { return judging_ends_; }
+
   // `pooled` are the slots in which the block has the pool's part.
   Precomputed results_for(const std::shared_ptr<const Block>& block, const BySection<Bitmap>& pooled);
 
@@ -42,7 +45,7 @@ class Speculation {
   void sum_the_pool();
   Body begin_body(Section section, const Bitmap& slots);
   template <typename Result>
-  void start(const std::shared_future<Result>& work);
+  void start(const std::shared_future<Result>& work, std::function<void()> then = [] {});
 
   std::shared_ptr<const Context> context_;
   const Roles& roles_;
@@ -62,6 +65,8 @@ class Speculation {
   std::shared_ptr<const Block> block_;  // What `prepared_` rests on.
   Precomputed prepared_;
   int proposals_prepared_ = 0;
+  Milliseconds forecast_took_{};
+  SteadyTime judging_ends_;
   Lifetime lifetime_;
 };
 

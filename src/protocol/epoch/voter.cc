@@ -17,6 +17,11 @@ void Voter::on_item(Topic topic, const Part& item) {
     guard_.check_certificate(certified, consensus_);
     outbox_.note_step(topic.kind == Kind::kNotarization ? "notarized" : "nullified");
     consensus_.on_certificate(certified.vote);
+    const Topic votes = Topic::of(certified.vote);
+    gossip_.want_no_more(votes);
+    // In the step of this node's next vote, the certificate would wait for that to reach the disk.
+    if (gossip_.pass_on(votes, Items{context_.epoch(), topic, {item}}))
+      votes_at_ = outbox_.now.steady + Milliseconds{1};
   }
 }
 
@@ -44,7 +49,7 @@ void Voter::advance() {
     collectors_.erase(collectors_.begin(), collectors_.lower_bound(oldest_view_kept(view())));
     drop_old_blocks();
   }
-  if (!guard_.votes()) return;
+  if (!guard_.votes() || !outbox_.due(votes_at_)) return;
   if (timer_.has_run_out(view())) consensus_.on_timeout();
   if (timer_.view_began() && guard_.acting_seats().has(context_.leader(view()).value))
     proposer_.propose(consensus_, *timer_.view_began());

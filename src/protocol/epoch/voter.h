@@ -9,11 +9,12 @@ namespace driftway {
 // Gives Consensus its signatures, blocks and timer. All of a node's free seats vote alike.
 class Voter {
  public:
-  Voter(const Context& context, Outbox& outbox, Pool& pool, Journal& journal, Publisher& publisher, TicketGuard& guard,
-        Candidates& candidates, ViewTimer& timer, Proposer& proposer)
+  Voter(const Context& context, Outbox& outbox, Pool& pool, Gossip& gossip, Journal& journal, Publisher& publisher,
+        TicketGuard& guard, Candidates& candidates, ViewTimer& timer, Proposer& proposer)
       : context_(context),
         outbox_(outbox),
         pool_(pool),
+        gossip_(gossip),
         journal_(journal),
         publisher_(publisher),
         guard_(guard),
@@ -36,6 +37,7 @@ class Voter {
   const Context& context_;
   Outbox& outbox_;
   Pool& pool_;
+  Gossip& gossip_;
   Journal& journal_;
   Publisher& publisher_;
   TicketGuard& guard_;
@@ -47,6 +49,7 @@ class Voter {
   std::map<View, Collector<Vote>> collectors_;
   std::optional<CertifiedVote> finalization_;
   View timed_view_;
+  SteadyTime votes_at_;
 };
 
 }  // namespace driftway

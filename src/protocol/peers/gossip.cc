@@ -1,6 +1,7 @@
 #include "protocol/peers/gossip.h"
 
 #include "protocol/common/items.h"
+#include "protocol/peers/collectors.h"
 #include "protocol/peers/short_lists.h"
 
 namespace driftway {
@@ -123,7 +124,7 @@ Bitmap Gossip::seats_linked_besides(LinkId link) const {
   return linked;
 }
 
-// A seat sends its votes to every member that it has a link to, and another's word of them may overtake that.
+// A seat sends its votes to the members that need them, and another's word of them may overtake that.
 Bitmap Gossip::postpone_pushed(LinkId link, Topic topic, const Bitmap& seats) {
   const Bitmap pushed = (seats & seats_linked_besides(link)) - asked_once_[topic];
   asked_once_[topic] |= pushed;
@@ -192,12 +193,22 @@ void Gossip::push_to_members(const Outline& outline, Seat leader) const {
 }
 
 void Gossip::push_to_members(Topic topic, std::vector<Part> parts) {
-  const std::vector<LinkId> links = members();
+  const bool has_time = judging_ends_ > outbox_.now.steady + outbox_.timeouts.collected_round;
+  const std::vector<LinkId> links = has_time ? narrowed_to_collectors(peers_, members(), topic) : members();
   if (topic.kind == Kind::kList && is_worth_shortening(parts)) {
     outbox_.send(links, shortened(epoch_, parts));
     return;
   }
   for (std::span rest(parts); !rest.empty();) outbox_.send(links, Items{epoch_, topic, take_page(rest)});
+}
+
+bool Gossip::pass_on(Topic collected, const Message& result) {
+  std::vector<LinkId> links = served_as_collector(peers_, members(), collected);
+  const Stage past_it = collected.holds_votes() ? Stage::kDecided : Stage::kSealed;
+  std::erase_if(links, [&](LinkId link) { return peers_.all().at(link).progress->stage >= past_it; });
+  if (links.empty()) return false;
+  outbox_.send(links, result);
+  return true;
 }
 
 bool Gossip::has_spread(Topic topic, const Bitmap& slots) const {
@@ -255,7 +266,7 @@ void Gossip::ask(LinkId link, Topic topic, Exchange& exchange, const Progress& o
   const Peer& peer = peers_.all().at(link);
   const bool is_relied_on = (peer.overlay || !peer.is_guest()) && !peers_.has_let_us_down(peer);
   const Bitmap lacking = exchange.offered - pool_.held(topic) - exchange.asked;
-  if (lacking.empty()) return;
+  if (lacking.empty() || !wants(topic)) return;
   const bool has_dealers = topic.kind == Kind::kDealing && own.member && own.stage == Stage::kClosed;
   const Bitmap of_others = has_dealers ? lacking & seats_linked_besides(link) : Bitmap{};
   ask_for(link, {topic, lacking - of_others}, is_relied_on, own);

@@ -34,9 +34,19 @@ class Gossip {
   std::size_t dealings_on_their_way() const;  // Asked for, and never overdue.
   std::vector<LinkId> members() const;        // That are in this epoch.
 
-  // Sends items straight to every member, ahead of any announcement.
+  // Sends items straight to every member, or to their collectors, ahead of any announcement.
   void push_to_members(Topic topic, std::vector<Part> parts);
   void push_to_members(const Outline& outline, Seat leader) const;
+
+  void expect_to_judge_until(SteadyTime end) { judging_ends_ = end; }  // See collectors.h.
+
+  // The round on `collected` has this result. If the node is a collector of it, it sends that to the members that it
+  // serves, and returns whether there were any.
+  bool pass_on(Topic collected, const Message& result);
+
+  // More items on the topic could change nothing, so they are neither asked for nor checked.
+  void want_no_more(Topic topic) { sated_.insert(topic); }
+  bool wants(Topic topic) const { return !sated_.contains(topic); }
 
   // Whether at least half of the neighbours have announced all of these slots.
   bool has_spread(Topic topic, const Bitmap& slots) const;
@@ -94,6 +104,8 @@ class Gossip {
   std::map<LinkId, std::size_t> gained_by_;  // Bytes of new items.
   std::size_t gained_ = 0;
   DealingChoice dealings_{outbox_, peers_.overlay().context()};
+  std::set<Topic> sated_;
+  SteadyTime judging_ends_;
   View asked_in_;
   bool round_is_needed_ = false;
   SteadyTime round_at_;

@@ -10,6 +10,7 @@ namespace driftway {
 namespace {
 
 constexpr Seconds kHandshakeLimit{10};
+constexpr std::size_t kOthersToldOfAStep = 16;
 
 PublicKey random_key(Random& random) { return {random.digest().bytes}; }
 
@@ -179,8 +180,10 @@ void Peers::advance(const Progress& own) {
   roll_call_.advance(own);
   const bool maintaining = outbox_.due(maintain_at_);
   if (maintaining) maintain();
-  if (!changed && !maintaining) return;
-  for (auto& [link, peer] : peers_) tell(link, peer);
+  if (changed || maintaining) {
+    for (auto& [link, peer] : peers_) tell(link, peer);
+  }
+  if (tell_more_at_ && (changed || outbox_.due(*tell_more_at_))) tell_some_that_wait();
 }
 
 bool Peers::begin_to_use_go_betweens(Stage own) {
@@ -228,8 +231,7 @@ void Peers::maintain() {
   close(finished);
 }
 
-void Peers::tell(LinkId link, Peer& peer) {
-  if (!peer.session) return;
+Progress Peers::progress_for(const Peer& peer) const {
   Progress progress{own_.epoch, own_.stage, own_.member, peer.overlay};
   progress.catching_up = own_.catching_up;
   if (own_.member && peer.progress && peer.progress->member) {
@@ -241,7 +243,52 @@ void Peers::tell(LinkId link, Peer& peer) {
   } else {
     progress.needs_dealings = uses_go_betweens();
   }
-  if (peer.told == progress && outbox_.now.steady < peer.told_at + outbox_.timeouts.heartbeat) return;
+  return progress;
+}
+
+// Between the close and the seal, a member's steps only tell the others whom to ask for what they have missed. A few
+// such peers are enough for each, besides the leader, who may be alone in having the block.
+bool Peers::can_wait(const Peer& peer, const Progress& news) const {
+  if (peers_.size() <= kOthersToldOfAStep) return false;
+  if (!peer.told || !peer.progress || !peer.progress->member || peer.overlay || peer.progress->overlay) return false;
+  if (peer.told->stage == Stage::kOpen || news.stage == Stage::kOpen || news.stage == Stage::kSealed) return false;
+  if (uses_go_betweens() || overlay_.roles().seats.contains(overlay_.context().leader(own_.view))) return false;
+  Progress stepped = *peer.told;
+  stepped.stage = news.stage;
+  stepped.view = news.view;
+  stepped.blocks = news.blocks;
+  return stepped == news;
+}
+
+void Peers::tell(LinkId link, Peer& peer) {
+  if (!peer.session) return;
+  Progress progress = progress_for(peer);
+  if (outbox_.now.steady < peer.told_at + outbox_.timeouts.heartbeat) {
+    if (peer.told == progress) return;
+    if (can_wait(peer, progress)) {
+      if (!tell_more_at_) tell_more_at_ = outbox_.now.steady;
+      return;
+    }
+  }
+  send_progress(link, peer, std::move(progress));
+}
+
+void Peers::tell_some_that_wait() {
+  std::vector<LinkId> links;
+  for (const auto& [link, peer] : peers_) {
+    if (peer.told && peer.told != progress_for(peer)) links.push_back(link);
+  }
+  tell_more_at_.reset();
+  if (links.size() > kOthersToldOfAStep) {
+    outbox_.random.shuffle(links);
+    links.resize(kOthersToldOfAStep);
+    tell_more_at_ = outbox_.now.steady + outbox_.timeouts.announce_after_close;
+    outbox_.due(*tell_more_at_);
+  }
+  for (const LinkId link : links) send_progress(link, peers_.at(link), progress_for(peers_.at(link)));
+}
+
+void Peers::send_progress(LinkId link, Peer& peer, Progress progress) {
   outbox_.send(link, progress);
   peer.told = std::move(progress);
   peer.told_at = outbox_.now.steady;

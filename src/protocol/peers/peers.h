@@ -57,6 +57,7 @@ class Peers {
   void advance(const Progress& own);
 
   const Overlay& overlay() const { return overlay_; }
+  const NodeSettings& settings() const { return settings_; }
   const Progress& own() const { return own_; }
   bool is_probing() const;  // Then a full line would spoil this node's times.
   // For what is served meanwhile. The rate suits the slowest line that is planned for, and shrinks with a thinner one.
@@ -108,7 +109,11 @@ class Peers {
   void make_room();
   void look_further();
   void maintain();
-  void tell(LinkId link, Peer& peer);
+  Progress progress_for(const Peer& peer) const;
+  bool can_wait(const Peer& peer, const Progress& news) const;
+  void tell(LinkId link, Peer& peer);  // Unless it can wait.
+  void tell_some_that_wait();
+  void send_progress(LinkId link, Peer& peer, Progress progress);
 
   Outbox& outbox_;
   const NodeSettings& settings_;
@@ -129,6 +134,7 @@ class Peers {
   SteadyTime entered_at_;
   SteadyTime open_at_;  // When the epoch was last seen to be.
   SteadyTime maintain_at_;
+  std::optional<SteadyTime> tell_more_at_;
   std::uint64_t defects_met_ = 0;
   Bitmap seats_named_;  // In this epoch's warnings.
   SteadyTime next_spares_at_;
