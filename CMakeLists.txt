@@ -51,7 +51,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Each folder uses only those before it.
 driftway_folders(
   src/base src/net src/http
-  src/geo src/beacon src/audit src/fitted frozen/locate frozen/rule4 frozen/rule5 src/rule
+  src/geo src/beacon src/audit frozen/locate frozen/rule4 src/fitted frozen/rule5 src/rule
   src/roster frozen/format2 frozen/standing
   src/probe src/log src/files src/client src/capi
   frozen/format1 src/protocol/common src/protocol/peers src/protocol/epoch src/protocol/sync

@@ -51,26 +51,33 @@ Land::Land(Spacing spacing, Kilometres patch_radius) : index_(spacing), patch_ra
 }
 
 void Land::add_outskirts() {
-  for (const Claim& point : townless_points()) {
-    const Point centre = point_at(point.position);
-    const auto is_own = [&](const Patch& patch) { return std::ranges::count(patch.countries, point.country) > 0; };
-    const auto is_own_outskirt = [&](const Patch* patch) { return is_own(*patch); };
-    if (std::ranges::none_of(touching(centre, {}), is_own) &&
-        std::ranges::none_of(outskirts_touching(centre, {}), is_own_outskirt)) {
-      outskirts_.push_back({centre, {point.country}});
+  const std::vector<Claim>& claims = townless_points();
+  std::vector<Point> points(claims.size());
+  std::ranges::transform(claims, points.begin(), point_at, &Claim::position);
+  const PlaceIndex townless(points);
+  std::vector<bool> is_added(points.size());
+  std::vector<Point> centres;
+  for (std::size_t point = 0; point < points.size(); ++point) {
+    const Country country = claims[point].country;
+    const auto is_own = [&](const Patch& patch) { return std::ranges::count(patch.countries, country) > 0; };
+    const auto is_own_outskirt = [&](std::uint32_t other) {
+      return is_added[other] && claims[other].country == country;
+    };
+    if (std::ranges::none_of(touching(points[point], {}), is_own) &&
+        std::ranges::none_of(townless.within(points[point], patch_radius_), is_own_outskirt)) {
+      is_added[point] = true;
+      centres.push_back(points[point]);
+      outskirts_.push_back({points[point], {country}});
     }
   }
+  outskirts_index_ = PlaceIndex(centres);
 }
 
 std::vector<const Land::Patch*> Land::outskirts_touching(const Point& centre, Kilometres radius) const {
-  const std::int64_t most = chord_squared(std::min(radius + patch_radius_.value, kFarthest));
-  const auto north_of_centre = [&](const Patch& patch) { return std::int64_t{patch.centre.z} - centre.z; };
-  const auto band = static_cast<std::int64_t>(square_root(most));
-  std::vector<const Patch*> found;
-  for (auto patch = std::ranges::lower_bound(outskirts_, -band, {}, north_of_centre);
-       patch != outskirts_.end() && north_of_centre(*patch) <= band; ++patch) {
-    if (chord_squared(centre, patch->centre) <= most) found.push_back(&*patch);
-  }
+  std::vector<std::uint32_t> near = outskirts_index_.within(centre, radius + patch_radius_.value);
+  std::ranges::sort(near);
+  std::vector<const Patch*> found(near.size());
+  std::ranges::transform(near, found.begin(), [this](std::uint32_t outskirt) { return &outskirts_[outskirt]; });
   return found;
 }
 

@@ -36,6 +36,7 @@ class Land {
   Kilometres patch_radius_;
   std::vector<Patch> patches_;
   std::vector<Patch> outskirts_;  // From south to north, each of one country.
+  PlaceIndex outskirts_index_{std::span<const Point>()};
 };
 
 }  // namespace driftway

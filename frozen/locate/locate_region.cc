@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
+#include "base/widest.h"
 #include "frozen/locate/locate_land.h"
 #include "geo/country_set.h"
 #include "geo/zone_map.h"
@@ -34,25 +36,35 @@ struct Disc {
   }
 };
 
-// A distance from the estimate beyond which enough discs agree. `discs` is sorted.
-Kilometres outer_bound(const std::vector<Disc>& discs) {
-  std::vector<std::int32_t> edges_km(discs.size());
+using Discs = boost::container::small_vector<Disc, kMostDiscs>;
+
+// A distance from the estimate beyond which enough discs agree.
+Kilometres outer_bound(const Discs& discs) {
+  std::array<std::uint16_t, kMostDiscs> edges_km;
+  edges_km.fill(kFarthest.value);
   std::ranges::transform(discs, edges_km.begin(), &Disc::edge_km);
-  std::ranges::sort(edges_km);
-  std::int32_t fast = 0;
-  std::int32_t able = 0;
-  for (const std::int32_t edge_km : edges_km) {
-    while (able < std::ssize(discs) && discs[able].usual_edge_km <= edge_km) ++able;
-    if (agreed(++fast, able)) return std::min(Kilometres{edge_km}, kFarthest);
+  std::array<std::uint16_t, kMostDiscs> fast{};
+  std::array<std::uint16_t, kMostDiscs> able{};
+  for (const Disc& disc : discs) {
+#pragma GCC unroll 4
+    for (std::size_t edge = 0; edge < kMostDiscs; ++edge) {
+      fast[edge] += disc.edge_km <= edges_km[edge] ? 1 : 0;
+      able[edge] += disc.usual_edge_km <= edges_km[edge] ? 1 : 0;
+    }
   }
-  return kFarthest;
+  std::int32_t bound_km = kFarthest.value;
+  for (std::size_t edge = 0; edge < kMostDiscs; ++edge) {
+    const std::int32_t edge_km = edges_km[edge];
+    bound_km = std::min(bound_km, agreed(fast[edge], able[edge]) ? edge_km : kFarthest.value);
+  }
+  return {bound_km};
 }
 
 // The discs in 16-bit kilometres, in a layout that compilers turn into vector instructions. They measure through the
 // Earth, which can only make a disc wider.
 class Jury {
  public:
-  Jury(const std::vector<Disc>& discs, std::span<const Sighting> sightings, Kilometres widening) {
+  Jury(const Discs& discs, std::span<const Sighting> sightings, Kilometres widening) {
     reach_squared_.fill(kEverywhere);
     usual_squared_.fill(kEverywhere);
     for (std::size_t seat = 0; seat < discs.size(); ++seat) {
@@ -111,9 +123,9 @@ RegionFinder::RegionFinder(const LatencyModel& model, Search search) : search_(s
   for (const RoundTrip typical : typical_by_km) usual_reach_km_by_km_.push_back(reach_km_by_units_[typical.units]);
 }
 
-Location RegionFinder::around(Position estimate, std::span<const Sighting> sightings) const {
+DRIFTWAY_WIDEST Location RegionFinder::around(Position estimate, std::span<const Sighting> sightings) const {
   const Point centre = point_at(estimate);
-  std::vector<Disc> discs;
+  Discs discs;
   discs.reserve(sightings.size());
   for (std::uint16_t sighting = 0; sighting < std::min(sightings.size(), kMostSightings); ++sighting) {
     const auto away_km = static_cast<std::uint16_t>(distance(centre, sightings[sighting].point).value);
@@ -122,9 +134,11 @@ Location RegionFinder::around(Position estimate, std::span<const Sighting> sight
     discs.push_back({static_cast<std::uint16_t>(away_km + std::min(reach_km, usual_reach_km_by_km_[away_km])),
                      static_cast<std::uint16_t>(away_km + reach_km), away_km, sighting});
   }
-  boost::sort::pdqsort_branchless(discs.begin(), discs.end(),
-                                  [](const Disc& a, const Disc& b) { return a.rank() < b.rank(); });
-  if (discs.size() > kMostDiscs) discs.resize(kMostDiscs);
+  if (discs.size() > kMostDiscs) {
+    boost::sort::pdqsort_branchless(discs.begin(), discs.end(),
+                                    [](const Disc& a, const Disc& b) { return a.rank() < b.rank(); });
+    discs.resize(kMostDiscs);
+  }
 
   const Kilometres bound = outer_bound(discs);
   const Land& land = Land::for_search(bound);

@@ -5,7 +5,7 @@
 #include <limits>
 
 #include "audit/round_trip.h"
-#include "fitted/widest.h"
+#include "base/widest.h"
 
 namespace driftway::scoring {
 namespace {
@@ -60,15 +60,27 @@ Rivals::Rivals(const LatencyModel& model, Subject subject) {
   }
 }
 
-DRIFTWAY_WIDEST void Tally::add(Offset witness, Ticks time, std::uint16_t voice) {
-  const auto narrow = static_cast<std::int16_t>(std::clamp(time, 0, kLongestFloor));
-  for (std::size_t circle = first_circle_; circle < kCircles; ++circle) {
-    const Rivals::View view = rivals_->from(witness, circle);
+DRIFTWAY_WIDEST void Tally::add(std::span<const Vote> votes, std::uint16_t voice) {
+  constexpr std::size_t kMostAtOnce = UINT16_MAX / Rivals::kFullWeight;
+  for (std::size_t first = 0; first < votes.size(); first += kMostAtOnce) {
+    for (std::size_t circle = first_circle_; circle < kCircles; ++circle) {
+      std::array<std::uint16_t, kDirections> weight{};
+      std::array<std::uint16_t, kDirections> against{};
+      for (const Vote& vote : votes.subspan(first, std::min(kMostAtOnce, votes.size() - first))) {
+        const auto narrow = static_cast<std::int16_t>(std::clamp(vote.time, 0, kLongestFloor));
+        const Rivals::View view = rivals_->from(vote.witness, circle);
 #pragma GCC unroll 2
-    for (std::size_t way = 0; way < kDirections; ++way) {
-      const std::uint16_t cast = view.weights[way] * voice;
-      weight_[circle][way] += cast;
-      against_[circle][way] += static_cast<std::uint16_t>(narrow < view.floors[way] ? 0 : cast);
+        for (std::size_t way = 0; way < kDirections; ++way) {
+          const std::uint16_t cast = view.weights[way];
+          weight[way] += cast;
+          against[way] += narrow < view.floors[way] ? 0 : cast;
+        }
+      }
+#pragma GCC unroll 2
+      for (std::size_t way = 0; way < kDirections; ++way) {
+        weight_[circle][way] += weight[way] * voice;
+        against_[circle][way] += against[way] * voice;
+      }
     }
   }
 }

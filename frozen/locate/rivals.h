@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "geo/latency_model.h"
@@ -87,7 +88,12 @@ class Tally {
   explicit Tally(const Rivals& rivals, std::size_t first_circle = kFalseCircle)
       : rivals_(&rivals), first_circle_(first_circle) {}
 
-  void add(Offset witness, Ticks time, std::uint16_t voice);
+  struct Vote {
+    Offset witness;
+    Ticks time;
+  };
+  void add(std::span<const Vote> votes, std::uint16_t voice);
+  void add(Offset witness, Ticks time, std::uint16_t voice) { add({{{witness, time}}}, voice); }
 
   std::uint32_t weight(Rival rival) const { return weight_[rival.circle][rival.direction]; }
   std::int64_t share(Rival rival) const;  // With half a witness against, so that a faint few prove nothing.

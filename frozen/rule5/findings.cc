@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/parallel.h"
-#include "fitted/widest.h"
+#include "base/widest.h"
 #include "frozen/locate/locate_land.h"
 #include "frozen/locate/locate_position.h"
 #include "frozen/locate/locate_region.h"

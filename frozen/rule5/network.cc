@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "base/widest.h"
 #include "fitted/matrix.h"
-#include "fitted/widest.h"
 
 namespace driftway::rule5 {
 namespace {

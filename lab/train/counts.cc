@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <array>
 
-#include "fitted/widest.h"
+#include "base/widest.h"
 #include "rule/weights.h"
 
 namespace driftway::train {

@@ -14,7 +14,10 @@ class CountrySet {
   void add(Country country) { by_initial_[country.code[0] - 'A'] |= bit_of(country); }
 
   std::vector<Country> sorted() const {
+    std::size_t count = 0;
+    for (const std::uint32_t bits : by_initial_) count += std::popcount(bits);
     std::vector<Country> members;
+    members.reserve(count);
     for (char initial = 'A'; initial <= 'Z'; ++initial) {
       for (std::uint32_t bits = by_initial_[initial - 'A']; bits != 0; bits &= bits - 1) {
         members.push_back({initial, static_cast<char>('A' + std::countr_zero(bits))});

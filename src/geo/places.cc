@@ -15,16 +15,23 @@ constexpr std::array kAxes = {&Point::x, &Point::y, &Point::z};
 constexpr std::size_t kLeafSize = 24;
 constexpr std::size_t kUsuallyFound = 256;
 
+std::vector<Point> points_of(std::span<const Place> all) {
+  std::vector<Point> points;
+  points.reserve(all.size());
+  for (const Place& place : all) points.push_back(point_at(place.position));
+  return points;
+}
+
 }  // namespace
 
 std::span<const Place> places(Spacing spacing) {
   return map_tables::kPlaces.first(map_tables::kLevels[std::to_underlying(spacing)].places);
 }
 
-PlaceIndex::PlaceIndex(Spacing spacing) {
-  for (const Place& place : places(spacing)) {
-    entries_.push_back({point_at(place.position), static_cast<std::uint32_t>(entries_.size())});
-  }
+PlaceIndex::PlaceIndex(Spacing spacing) : PlaceIndex(points_of(places(spacing))) {}
+
+PlaceIndex::PlaceIndex(std::span<const Point> points) {
+  for (const Point& point : points) entries_.push_back({point, static_cast<std::uint32_t>(entries_.size())});
   arrange(entries_, 0);
 }
 
@@ -46,7 +53,7 @@ template <typename Visit>
 void PlaceIndex::search(std::span<const Entry> tree, std::size_t depth, const Point& point, const std::int64_t& limit,
                         const Visit& visit) {
   if (tree.size() <= kLeafSize) {
-    std::ranges::for_each(tree, visit);
+    visit(tree);
     return;
   }
   const std::size_t middle = tree.size() / 2;
@@ -56,24 +63,32 @@ void PlaceIndex::search(std::span<const Entry> tree, std::size_t depth, const Po
   const auto above = tree.subspan(middle + 1);
   search(beyond < 0 ? below : above, depth + 1, point, limit, visit);
   if (square(beyond) > limit) return;
-  visit(tree[middle]);
+  visit(tree.subspan(middle, 1));
   search(beyond < 0 ? above : below, depth + 1, point, limit, visit);
 }
 
 std::uint32_t PlaceIndex::nearest(const Point& point) const {
   std::pair best{std::numeric_limits<std::int64_t>::max(), std::uint32_t{0}};
-  search(entries_, 0, point, best.first,
-         [&](const Entry& entry) { best = std::min(best, {chord_squared(entry.point, point), entry.place}); });
+  search(entries_, 0, point, best.first, [&](std::span<const Entry> entries) {
+    for (const Entry& entry : entries) best = std::min(best, {chord_squared(entry.point, point), entry.place});
+  });
   return best.second;
 }
 
 std::vector<std::uint32_t> PlaceIndex::within(const Point& point, Kilometres radius) const {
   const std::int64_t limit = chord_squared(radius);
-  std::vector<std::uint32_t> found;
-  found.reserve(kUsuallyFound);
-  search(entries_, 0, point, limit, [&](const Entry& entry) {
-    if (chord_squared(entry.point, point) <= limit) found.push_back(entry.place);
+  std::vector<std::uint32_t> found(kUsuallyFound);
+  std::size_t count = 0;
+  search(entries_, 0, point, limit, [&](std::span<const Entry> entries) {
+    if (count + entries.size() > found.size()) found.resize(2 * found.size());
+    std::size_t next = count;
+    for (const Entry& entry : entries) {
+      found[next] = entry.place;
+      next += chord_squared(entry.point, point) <= limit ? 1 : 0;
+    }
+    count = next;
   });
+  found.resize(count);
   return found;
 }
 

@@ -25,6 +25,7 @@ std::span<const Place> places(Spacing spacing);
 class PlaceIndex {
  public:
   explicit PlaceIndex(Spacing spacing);
+  explicit PlaceIndex(std::span<const Point> points);  // Results are then indices into these.
 
   std::uint32_t nearest(const Point& point) const;
   std::vector<std::uint32_t> within(const Point& point, Kilometres radius) const;  // In one order on every machine.

@@ -18,7 +18,9 @@ constexpr int kRightAngleTenths = 900;
 constexpr std::int64_t sine(std::int64_t angle) {
   const std::int64_t squared = (angle * angle) >> kBits;
   std::int64_t sum = 0;
-  for (std::int64_t term = angle, power = 1; term != 0; power += 2) {
+  std::int64_t term = angle;
+#pragma GCC unroll 8  // So each divisor is a constant. No later term reaches 1.
+  for (std::int64_t power = 1; power <= 15; power += 2) {
     sum += term;
     term = -(term * squared / kOne) / ((power + 1) * (power + 2));
   }

@@ -1,5 +1,6 @@
 #include "rule/bearings.h"
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 
 #include "base/parallel.h"
@@ -18,10 +19,15 @@ class Voters {
         })) {}
 
   void vote_on(std::uint32_t relay, std::uint16_t voice, scoring::Tally& tally) const {
-    for (const Timing timing : evidence_.timings_of(relay, kRegion)) {
-      if (votes_[timing.partner] != 0 && timing.theirs.asked())
-        tally.add(timing.offset(), timing.theirs.unmarked().units, voice);
+    const auto timings = evidence_.timings_of(relay, kRegion);
+    boost::container::small_vector<scoring::Tally::Vote, kMostPartners> votes(timings.size(),
+                                                                              boost::container::default_init);
+    std::size_t cast = 0;
+    for (const Timing timing : timings) {
+      votes[cast] = {timing.offset(), timing.theirs.unmarked().units};
+      cast += timing.theirs.asked() ? votes_[timing.partner] : 0;
     }
+    tally.add({votes.data(), cast}, voice);
   }
 
  private:

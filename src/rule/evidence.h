@@ -26,14 +26,17 @@ struct Timing {
   scoring::Offset offset() const { return {scoring::Offset::step_at({km}), pairing->direction}; }  // Only in kRegion.
   // The slower of the answers, so that neither end can make the pair look quick alone.
   RoundTrip slower() const {
-    if (!theirs.answered() || !own.answered()) return (own.answered() ? own : theirs).unmarked();
-    return {std::max(theirs.unmarked().units, own.unmarked().units)};
+    const std::uint16_t by_them = theirs.unmarked().units;
+    const std::uint16_t by_itself = own.unmarked().units;
+    const std::uint16_t both = theirs.answered() ? std::max(by_them, by_itself) : by_itself;
+    return {own.answered() ? both : by_them};
   }
   bool has_silence() const { return theirs.units == RoundTrip::kNoAnswer || own.units == RoundTrip::kNoAnswer; }
   // By the partner's report, even if both claims are a little off. A time in one byte may be 2% less than was measured.
   bool beats_light() const {
     constexpr std::int32_t kMisplacedKm = 115;  // A claim may be 100 km off, and a stranger's 15.
-    return theirs.answered() && theirs.unmarked().time() * 51 / 50 < fibre_time({km - kMisplacedKm});
+    const std::int32_t taken = theirs.unmarked().units * static_cast<std::int32_t>(RoundTrip::kUnit.count()) * 51 / 50;
+    return taken < fibre_time({km - kMisplacedKm}).count();  // No answer counts as over a second.
   }
 };
 
