@@ -39,7 +39,7 @@ std::string kind_of(const Bytes& message) {
 
 // A colluder offers everything, and asks for all that an honest node would.
 bool colluders_send(std::string_view kind, const Plan& plan) {
-  if (kind == "ShortLists") return plan.colluders_list;
+  if (kind == "ShortLists" || kind == "PackedLists" || kind == "Items: lists") return plan.colluders_list;
   constexpr std::array kOthers{"Hello", "Identify", "ProveKeys", "Progress", "Want", "CallSeats"};
   return kind.starts_with("Get") || kind.starts_with("Have") || std::ranges::count(kOthers, kind) != 0;
 }

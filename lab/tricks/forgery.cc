@@ -103,6 +103,11 @@ List Forger::falsified(List list) {
   list.listed = {};
   list.nonces = list.reports;
   list.previous_was_late = true;
+  const auto first_join = static_cast<std::uint32_t>(context_.state.roster.size());
+  std::erase_if(list.changes, [&](const ChangeName& name) { return name.slot >= first_join; });
+  for (std::uint32_t join = 0; !list.listings && join < ChangeQuota::of(context_).of_joins; ++join) {
+    list.changes.push_back({first_join + join, ChangeName::kPlainTags + join});  // Nobody has asked for it.
+  }
   return list;
 }
 

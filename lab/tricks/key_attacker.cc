@@ -220,6 +220,8 @@ bool KeyAttacker::on_outgoing(LinkId link, Message& message) {
     }
   } else if (const auto* lists = std::get_if<ShortLists>(&message); lists != nullptr && !lists->block) {
     return !withholds({lists->epoch, {Kind::kList}}, {lists->lists.front().seat.value});
+  } else if (const auto* packed = std::get_if<PackedLists>(&message)) {
+    return !withholds({packed->epoch, {Kind::kList}}, {packed->signers.front().seat.value});
   } else if (auto* items = std::get_if<Items>(&message)) {
     knowledge(*items);
     std::erase_if(items->parts, [&](const Part& part) { return withholds(*items, part); });

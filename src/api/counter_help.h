@@ -16,6 +16,7 @@ inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"blocks_drafted", "Quorums of lists that this node has counted when it led a view."},
     {"blocks_dropped", "Blocks that this node let go of while it voted on an epoch."},
     {"blocks_judged", "Blocks whose verdict this node has computed."},
+    {"catalogues_fetched", "Catalogues of roster changes that this node fetched from members with another directory."},
     {"directory_errors", "Times that the directory could not be read, so that the last good one was kept."},
     {"due_changes_fetched", "Roster changes that this node lacked when it led a view, and got from other members."},
     {"epochs_dropped", "Old epochs that were removed from the store."},

@@ -23,14 +23,20 @@ Bitmap Bitmap::shared_by(std::size_t enough, std::span<const Bitmap* const> sets
   return shared;
 }
 
-bool Bitmap::has(std::uint32_t member) const {
-  return member / 64 < words_.size() && ((words_[member / 64] >> (member % 64)) & 1) != 0;
-}
-
 void Bitmap::add(std::uint32_t member) {
   require(member < kCapacity, "a set's member is too large");
   if (member / 64 >= words_.size()) words_.resize(member / 64 + 1);
   words_[member / 64] |= std::uint64_t{1} << (member % 64);
+}
+
+void Bitmap::add_run(std::uint64_t first, std::uint64_t end) {
+  require(end <= kCapacity, "a set's member is too large");
+  if (first < end && end > 64 * words_.size()) words_.resize((end + 63) / 64);
+  while (first < end) {
+    const std::uint64_t taken = std::min(end - first, 64 - first % 64);
+    words_[first / 64] |= (~std::uint64_t{0} >> (64 - taken)) << (first % 64);
+    first += taken;
+  }
 }
 
 void Bitmap::remove(std::uint32_t member) {
@@ -87,8 +93,7 @@ void Bitmap::trim() {
   while (!words_.empty() && words_.back() == 0) words_.pop_back();
 }
 
-// The number of runs of members, then for each the numbers skipped before it and its length.
-void Bitmap::write(Writer& writer) const {
+std::vector<std::uint32_t> Bitmap::edges() const {
   std::vector<std::uint32_t> edges;
   std::uint64_t carry = 0;
   for (std::uint32_t at = 0; at < words_.size(); ++at) {
@@ -98,9 +103,15 @@ void Bitmap::write(Writer& writer) const {
     carry = words_[at] >> 63;
   }
   if (carry != 0) edges.push_back(bound());
-  writer.count(edges.size() / 2);
+  return edges;
+}
+
+// The number of runs of members, then for each the numbers skipped before it and its length.
+void Bitmap::write(Writer& writer) const {
+  const std::vector<std::uint32_t> all = edges();
+  writer.count(all.size() / 2);
   std::uint32_t previous = 0;
-  for (const std::uint32_t edge : edges) writer.count(edge - std::exchange(previous, edge));
+  for (const std::uint32_t edge : all) writer.count(edge - std::exchange(previous, edge));
 }
 
 Bitmap Bitmap::read(Reader& reader) {
@@ -110,15 +121,8 @@ Bitmap Bitmap::read(Reader& reader) {
     const std::uint64_t skipped = reader.count();
     const std::uint64_t length = reader.count();
     require(length > 0 && (skipped > 0 || end == 0), "a set is not in its shortest form");
-    std::uint64_t at = end + skipped;
-    end = at + length;
-    require(end <= kCapacity, "a set's member is too large");
-    set.words_.resize((end + 63) / 64);
-    while (at < end) {
-      const std::uint64_t taken = std::min(end - at, 64 - at % 64);
-      set.words_[at / 64] |= (~std::uint64_t{0} >> (64 - taken)) << (at % 64);
-      at += taken;
-    }
+    end += skipped + length;
+    set.add_run(end - length, end);
   }
   reader.charge(8 * set.words_.size());
   return set;

@@ -15,13 +15,17 @@ class Bitmap {
   // The numbers that at least `enough` of the sets have. `enough` is positive.
   static Bitmap shared_by(std::size_t enough, std::span<const Bitmap* const> sets);
 
-  bool has(std::uint32_t member) const;
+  bool has(std::uint32_t member) const {
+    return member / 64 < words_.size() && ((words_[member / 64] >> (member % 64)) & 1) != 0;
+  }
   void add(std::uint32_t member);
+  void add_run(std::uint64_t first, std::uint64_t end);
   void remove(std::uint32_t member);
   bool empty() const { return words_.empty(); }
   std::size_t count() const;
   std::uint32_t bound() const;                 // One more than the largest member, or 0.
   std::vector<std::uint32_t> members() const;  // Ascending.
+  std::vector<std::uint32_t> edges() const;    // The first member of each run, and the number after its last.
   Bitmap lowest(std::size_t most) const;
 
   Bitmap& operator|=(const Bitmap& other);

@@ -14,6 +14,9 @@ namespace driftway {
 inline constexpr std::uint32_t kChangeSlots = 1 << 15;
 static_assert(kMostRelays + kChangeSlots <= Bitmap::kCapacity);
 
+// Whether lists may be tight, and names plain.
+inline bool has_tight_lists(const Context& context) { return context.state.rules >= RuleVersion{6}; }
+
 std::uint32_t change_slots(const Context& context);
 std::uint32_t change_slot(const Context& context, std::string_view id);
 ChangeName name_of(const Context& context, const Change& change);

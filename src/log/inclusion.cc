@@ -68,6 +68,14 @@ bool Inclusion::permits(const Context& context, const Part& checked_change) cons
   return !needed || listings.contains(*needed);
 }
 
+Bitmap unlisted_by(const Context& context, std::span<const Part> parts) {
+  std::vector<List> lists;
+  for (const Part& part : parts) lists.push_back({.listed = List::listed_in(part.bytes)});
+  Bitmap roster;
+  roster.add_run(0, context.state.roster.size());
+  return roster - named_by(context.thresholds.one_honest(), lists, &List::listed);
+}
+
 Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {
   const std::size_t enough = context.thresholds.one_honest();
   Inclusion inclusion;
@@ -80,10 +88,6 @@ Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {
   }
   inclusion.reports = named_by(enough, lists, &List::reports);
   inclusion.nonces = named_by(enough, lists, &List::nonces);
-  const Bitmap listed = named_by(enough, lists, &List::listed);
-  for (std::uint32_t relay = 0; relay < context.state.roster.size(); ++relay) {
-    if (!listed.has(relay)) inclusion.unlisted.add(relay);
-  }
   std::map<Digest, std::size_t> times_listed;
   for (const List& list : lists) {
     for (const Digest& listing : list.listings.value_or(std::vector<Digest>{})) {

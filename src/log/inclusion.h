@@ -14,7 +14,6 @@ struct Inclusion {
   Bitmap nonces;                 // Likewise.
   std::set<ChangeName> changes;  // It holds one of these for each of their slots, and no other change.
   std::set<Digest> listings;     // In their place, in the old form: it may hold enrolments that need these.
-  Bitmap unlisted;               // The relays that fewer than f+1 lists find in their directories.
   WallTime cutoff;               // These three are as in the header.
   WallTime closed_at;
   WallTime next_close;
@@ -27,5 +26,7 @@ struct Inclusion {
 
 // `parts` are a quorum of checked lists.
 Inclusion inclusion_of(const Context& context, std::span<const Part> parts);
+// Likewise. The relays that fewer than f+1 of them find in their directories.
+Bitmap unlisted_by(const Context& context, std::span<const Part> parts);
 
 }  // namespace driftway

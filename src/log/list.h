@@ -12,7 +12,11 @@ struct ChangeName {
   std::uint64_t tag = 0;
   std::uint64_t rest_of_tag = 0;  // Zero under rules with short tags.
 
+  // From version 6 on, a change that asks for nothing beyond the roster has one of so many small numbers as its tag.
+  static constexpr std::uint64_t kPlainTags = 3;
+
   auto operator<=>(const ChangeName&) const = default;
+  bool is_plain() const { return tag < kPlainTags && rest_of_tag == 0; }
 };
 
 // What a member held at the cutoff. Its slot, like a dealing's, is its seat.
@@ -28,6 +32,10 @@ struct List {
   // and the member's directory has.
   std::optional<std::vector<Digest>> listings;
   bool has_short_tags = false;  // As the rules say.
+  bool is_tight = false;        // From version 6 on: it is written in tight sets, and plain tags take no room.
+
+  Bitmap changed_slots() const;
+  static Bitmap listed_in(ByteView checked_list);  // Without reading more of it than that takes.
 
   void write(Writer& writer) const;
   static List read(Reader& reader);

@@ -47,7 +47,7 @@ Ruling rule_on(const Context& context, const Block& block) {
 Ruling rule_on(const Context& context, const Block& block, Assessment judgement) {
   judgement.judge_again = {};  // To make room for the next state.
   const State& state = context.state;
-  const Bitmap unlisted = inclusion_of(context, block.body[Section::kLists]).unlisted;
+  const Bitmap unlisted = unlisted_by(context, block.body[Section::kLists]);
   withhold_unlisted(judgement, context, unlisted);
   Verdict verdict = make_verdict(context, block.header, judgement);
   Bytes verdict_bytes = encode(verdict);

@@ -39,7 +39,8 @@ void check_list(const Context& context, const Part& part) {
   require(std::max(list.reports.bound(), list.listed.bound()) <= context.state.roster.size() &&
               list.nonces.bound() <= nonce_slots(context),
           "the list names a relay outside the roster");
-  require(list.listings.has_value() == context.has_old_form() && list.has_short_tags == context.has_short_tags(),
+  require(list.listings.has_value() == context.has_old_form() && list.has_short_tags == context.has_short_tags() &&
+              (!list.is_tight || has_tight_lists(context)),
           "the list has the form of other rules");
   if (const auto& listings = list.listings) {
     require(listings->size() <= 2 * context.genesis().most_changes, "the list names too many listings");

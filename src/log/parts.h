@@ -48,7 +48,9 @@ template <typename Body>
 Body checked_from_seat(const Context& context, Purpose purpose, Seat seat, ByteView signed_bytes) {
   require(seat.value < context.keys.size(), "there is no such seat");
   auto message = decode<Signed<Body>>(signed_bytes);
-  require(message.is_by(context.keys[seat.value], context.scope(purpose)), "the signature is not its seat's");
+  const ByteView body = signed_bytes.first(signed_bytes.size() - sizeof(Signature));
+  require(verify(context.keys[seat.value], context.scope(purpose), body, message.signature),
+          "the signature is not its seat's");
   return std::move(message.body);
 }
 

@@ -108,6 +108,11 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
       }
       if (items != nullptr && items->topic.kind == Kind::kList) {
         sample.emplace_back(moment, shortened(items->epoch, items->parts));
+        const Part& list = items->parts.front();
+        const PackedLists packed{items->epoch, body_of<List>(list.bytes), {}, {}, {{{list.slot}, signature_of(list)}}};
+        sample.emplace_back(moment, packed);
+        sample.emplace_back(moment, GetCatalogue{items->epoch});
+        sample.emplace_back(moment, CatalogueNames{items->epoch, {{1, 5, 6}}});
       }
       sample.emplace_back(moment, std::move(message));
     }

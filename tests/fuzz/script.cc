@@ -162,8 +162,11 @@ Message Script::unasked(std::size_t kind, std::size_t choice) const {
     if constexpr (std::same_as<Kind, ShortOutline>) held = {outline, {seat()}};
     if constexpr (std::same_as<Kind, HavePieces>) held.pieces = pieces_of(outline);
     if constexpr (std::same_as<Kind, Holdings>) held = {{{choice}}};
+    if constexpr (std::same_as<Kind, ShortLists> || std::same_as<Kind, BlockLists>) {
+      const std::optional<Message> lists = lists_of(*block_, *context_);
+      if (lists && std::holds_alternative<Kind>(*lists)) held = std::get<Kind>(*lists);
+    }
     if constexpr (std::same_as<Kind, ShortLists>) {
-      if (const std::optional<Message> lists = lists_of(*block_)) held = std::get<ShortLists>(*lists);
       if (choice % 2 == 0) held.block.reset();
     }
   };

@@ -16,6 +16,18 @@ void add_joiners(Scene& scene, Machine& node, int count) {
   node.restart();
 }
 
+// For each of twenty ids the old key departs while a new one enrols elsewhere, and a pool keeps whichever came first.
+void make_rival_requests(Scene& scene) {
+  for (Host host = 0; host < 20; ++host) {
+    HostedRelay& old = scene.node(host).installation.settings.relays[0];
+    old.leaving = true;
+    Installation& other = scene.node((host + 10) % 20).installation;
+    Description description = old.description;
+    description.addresses = other.addresses;
+    scene.list(other.settings.relays.emplace_back(scene.simulation.population.new_key(description.id), description));
+  }
+}
+
 TEST(Floods, OfJoinsClearByTheRostersSizeAndHoldUpNoRelayOfTheRoster) {
   Scene scene({.honest_nodes = 8,
                .honest_relays = 640,
@@ -80,19 +92,11 @@ TEST(Floods, OfColludersChangesGoToTheBack) {
   }
 }
 
-// For each of twenty ids the old key departs while a new one enrols elsewhere, and a pool keeps whichever came first.
 TEST(Floods, OfRivalRequestsForOneSlotCostNoView) {
   Scene scene(
       {.honest_nodes = 20, .honest_relays = 200, .seats = 31, .epoch_length = Seconds{600}, .most_changes = 20});
   scene.run_epochs(1);
-  for (Host host = 0; host < 20; ++host) {
-    HostedRelay& old = scene.node(host).installation.settings.relays[0];
-    old.leaving = true;
-    Installation& other = scene.node((host + 10) % 20).installation;
-    Description description = old.description;
-    description.addresses = other.addresses;
-    scene.list(other.settings.relays.emplace_back(scene.simulation.population.new_key(description.id), description));
-  }
+  make_rival_requests(scene);
   for (Machine& machine : scene.simulation.machines) machine.restart();
   scene.run_epochs(1);
   std::uint64_t fetched = 0;
@@ -123,6 +127,65 @@ TEST(Floods, ALeaderFetchesTheDueJoinsThatItsPoolLacks) {
   EXPECT_EQ(leader.disk.load<Decision>(Table::kDecision, {1})->view, View{0});
   EXPECT_GT(leader.view().counters["due_changes_fetched"], 0);
   EXPECT_EQ(leader.view().counters["blocks_drafted"], drafted + 1) << "it counted the lists again as it waited";
+}
+
+std::uint64_t sum_of(Scene& scene, const std::string& counter) {
+  std::uint64_t sum = 0;
+  for (Machine& machine : scene.simulation.machines) sum += machine.view().counters[counter];
+  return sum;
+}
+
+// Rivals give every member a holding of its own. Half of them also have a row that the others lack.
+TEST(Floods, OfJoinsCostAMemberLessThanAByteForEachNameOfEachList) {
+  constexpr int kJoins = 600;
+  const auto bytes_after_the_close = [](int joins) {
+    Scene scene({.honest_nodes = 20,
+                 .honest_relays = 200,
+                 .followers = 1,
+                 .seats = 100,
+                 .epoch_length = Seconds{600},
+                 .most_changes = 700,
+                 .most_newcomers = 700});
+    scene.run_epochs(1);
+    make_rival_requests(scene);
+    add_joiners(scene, scene.node(20), joins);
+    const Addresses& somewhere = scene.node(20).installation.addresses;
+    const auto newer =
+        with_listing(*scene.node(0).installation.directory, scene.simulation.population.new_relay(somewhere));
+    for (Host host = 0; host < 20; ++host) {
+      if (host % 2 == 0) scene.node(host).set_directory(newer);
+      scene.node(host).restart();
+    }
+    scene.run_to_close(Seconds{-5});
+    const std::uint64_t before = sum_of(scene, "peer_received_bytes");
+    scene.run_epochs(1);
+    EXPECT_GT(scene.state().roster.size() + 30, 200 + joins);  // Some meet in a slot, and some have left.
+    EXPECT_EQ(scene.decided_in({1}), View{0});
+    EXPECT_EQ(sum_of(scene, "catalogues_fetched"), joins == 0 ? 0 : 20);
+    return (sum_of(scene, "peer_received_bytes") - before) / 21;
+  };
+  EXPECT_LT(bytes_after_the_close(kJoins), bytes_after_the_close(0) + 100 * kJoins);
+}
+
+TEST(Floods, OfNamesThatColludersMakeUpStayOutOfTheBlock) {
+  Scene scene({.honest_nodes = 9,
+               .honest_relays = 9,
+               .colluding_nodes = 1,
+               .colluding_relays = 1,
+               .seats = 10,
+               .epoch_length = Seconds{600},
+               .most_changes = 300},
+              {{Trick::kFalseLists}});
+  int led_by_the_honest = 0;
+  for (int epoch = 0; epoch < 8; ++epoch) {
+    scene.run_epochs(1);
+    const Epoch last = scene.open_epoch() - 1;
+    if (scene.views_led_by_colluders(last) != 0) continue;
+    ++led_by_the_honest;
+    EXPECT_EQ(scene.decided_in(last), View{0});
+    for (const Part& list : scene.last_sealed().block->body[Section::kLists]) EXPECT_LT(list.bytes.size(), 200);
+  }
+  EXPECT_GT(led_by_the_honest, 4);
 }
 
 }  // namespace

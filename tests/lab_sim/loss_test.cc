@@ -25,6 +25,23 @@ std::ptrdiff_t dead_seats(Scene& scene) {
   });
 }
 
+// No log goes on with over f seats dead, and about one draw in a hundred gives these five nodes so many of 40. Any
+// change of a block's bytes is another draw, so such a one is passed over.
+std::unique_ptr<Scene> after_losing_a_quarter(const std::function<void(Scene&)>& before) {
+  for (std::uint64_t seed = 1;; ++seed) {
+    auto scene = std::make_unique<Scene>(twenty_nodes(), lying_colluders(), seed);
+    before(*scene);
+    const Context& context = *scene->simulation.reference.open().context;
+    const auto seats_left = std::ranges::count_if(context.next_keys, [&](const PublicKey& key) {
+      return std::ranges::none_of(scene->simulation.machines,
+                                  [&](const Machine& each) { return each.host < 5 && each.hosts(key); });
+    });
+    if (std::cmp_less(seats_left, context.thresholds.quorum())) continue;
+    lose(*scene, 5);
+    return scene;
+  }
+}
+
 void expect_a_verdict_on_the_survivors(Scene& scene) {
   scene.run_epochs(1);
   const auto verdict = scene.node(16).disk.load<Verdict>(Table::kVerdict, scene.open_epoch() - 1).value();
@@ -38,9 +55,8 @@ void expect_a_verdict_on_the_survivors(Scene& scene) {
 }
 
 TEST(AQuarterLost, InMidTermLeavesVerdictsAndANextCommitteeOfTheLiving) {
-  Scene scene(twenty_nodes(), lying_colluders());
-  scene.run_epochs(4);
-  lose(scene, 5);
+  const auto drawn = after_losing_a_quarter([](Scene& scene) { scene.run_epochs(4); });
+  Scene& scene = *drawn;
   ASSERT_GT(dead_seats(scene), 0);
   for (int epoch = 0; epoch < 2; ++epoch) expect_a_verdict_on_the_survivors(scene);
   EXPECT_EQ(dead_seats(scene), 0);
@@ -49,10 +65,11 @@ TEST(AQuarterLost, InMidTermLeavesVerdictsAndANextCommitteeOfTheLiving) {
 
 // The next committee has been drawn by then, and must serve its term with the dead.
 TEST(AQuarterLost, JustBeforeAHandoverLeavesVerdictsAndTheCommitteeAfterOfTheLiving) {
-  Scene scene(twenty_nodes(), lying_colluders());
-  scene.run_epochs(2);
-  scene.run_to_close(Time{-100});
-  lose(scene, 5);
+  const auto drawn = after_losing_a_quarter([](Scene& scene) {
+    scene.run_epochs(2);
+    scene.run_to_close(Time{-100});
+  });
+  Scene& scene = *drawn;
   scene.run_epochs(1);
   ASSERT_GT(dead_seats(scene), 0);
   for (int epoch = 0; epoch < 3; ++epoch) expect_a_verdict_on_the_survivors(scene);

@@ -134,13 +134,14 @@ TEST_F(BlockTest, ALeaderHasNoSayInTheHeader) {
 TEST_F(BlockTest, FLiarsCannotMoveTheNextCloseOrCallAVerdictLate) {
   const WallTime close = chain.context->state.closes_at;
   for (const WallTime lie : {WallTime::min(), WallTime::max()}) {
-    const Inclusion result = inclusion([&](std::uint32_t seat, List& list) {
+    const auto edit = [&](std::uint32_t seat, List& list) {
       if (seat < 2) list = {.time = lie, .directory_size = 1'000'000, .previous_was_late = true};
-    });
+    };
+    const Inclusion result = inclusion(edit);
     EXPECT_EQ(result.next_close, close + hours{1});
     EXPECT_EQ(result.directory_size, 20U);
     EXPECT_FALSE(result.previous_was_late);
-    EXPECT_TRUE(result.unlisted.empty());
+    EXPECT_TRUE(unlisted_by(*chain.context, chain.body(edit)[Section::kLists]).empty());
   }
 }
 
@@ -155,13 +156,14 @@ TEST_F(BlockTest, AfterAStallTheNextCloseIsOnTheHourAndAtLeastHalfAnHourAway) {
 }
 
 TEST_F(BlockTest, ARelayIsUnlistedIfFewerThanFPlusOneDirectoriesListIt) {
-  const Inclusion result = inclusion([](std::uint32_t seat, List& list) {
+  const Body body = chain.body([](std::uint32_t seat, List& list) {
     for (const std::uint32_t relay : {3, 4, 5}) {
       if (seat < 3) list.listed.remove(relay);
     }
     if (seat < 2) list.listed.remove(0);
+    list.is_tight = seat % 2 == 0;
   });
-  EXPECT_THAT(result.unlisted.members(), ::testing::ElementsAre(3, 4, 5));
+  EXPECT_THAT(unlisted_by(*chain.context, body[Section::kLists]).members(), ::testing::ElementsAre(3, 4, 5));
 }
 
 // Or an operator could swap its ids in the directory, and have both the old and the new in the draw for a day.

@@ -13,6 +13,7 @@ from sealed import Sealed, parsed
 
 STAGES = {"open": 0, "closed": 1, "decided": 2}
 LONG_TAGS = b"\x81\0"
+TIGHT = b"\x82\0"
 
 
 def shortest(r: verify.Reader) -> list[int]:
@@ -27,6 +28,29 @@ def change_names(r: verify.Reader, has_long_tags: bool) -> list[tuple[int, bytes
         return r.many(lambda r: (r.unsigned(), r.raw(8)))
     names = r.many(lambda r: (r.count(), r.raw(16)))
     return list(zip(accumulate(step for step, _ in names), (tag for _, tag in names), strict=True))
+
+
+def tight(r: verify.Reader) -> list[int]:
+    runs = r.count()
+    if not runs:
+        return []
+    widths = r.unsigned(1), r.unsigned(1)
+    bits = (byte >> bit & 1 for byte in r.counted() for bit in range(8))
+    edges = [-1]
+    for width in widths * runs:
+        high = next(zeros for zeros, bit in enumerate(bits) if bit)
+        edges.append(edges[-1] + 1 + (high << width) + sum(next(bits) << place for place in range(width)))
+    return [number for first, end in zip(edges[1::2], edges[2::2], strict=True) for number in range(first, end)]
+
+
+def tickets_and_names(part: bytes) -> tuple[list[int], list[tuple[int, bytes]]]:
+    form, r = part[8:10], verify.Reader(part[10:])
+    if form != TIGHT:
+        return [shortest(r) for _ in range(3)][2], change_names(r, has_long_tags=form == LONG_TAGS)
+    tickets = [tight(r) for _ in range(3)][2]
+    r.raw(5)
+    plain = [(slot, tag.to_bytes(16, "little")) for tag in range(3) for slot in tight(r)]
+    return tickets, plain + [(slot, r.raw(16)) for slot in tight(r)]
 
 
 def partners_in(report: bytes) -> int:
@@ -63,9 +87,9 @@ def blocks(log: Sealed) -> None:
         expect("Complete: complete just if over half report answers", holds, f"{story}: {answering} of {header.relays}")
         tickets, changes = Counter(), Counter()
         for part in block.lists.values():
-            r = verify.Reader(part[10:])
-            tickets.update([shortest(r) for _ in range(3)][2])
-            changes.update(change_names(r, has_long_tags=part[8:10] == LONG_TAGS))
+            its_tickets, its_names = tickets_and_names(part)
+            tickets.update(its_tickets)
+            changes.update(its_names)
         named = {slot for slot, count in tickets.items() if count > (seats - 1) // 3}
         reclaims = {slot for slot, part in block.nonces.items() if part[0] % 4 == 3}
         expect(

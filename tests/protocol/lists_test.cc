@@ -2,6 +2,7 @@
 
 #include "log/memory_archive.h"
 #include "protocol/common/messages.h"
+#include "protocol/peers/catalogue.h"
 #include "protocol/protocol.h"
 #include "tests/roster/founders.h"
 
@@ -40,6 +41,23 @@ class ListsTest : public ::testing::Test {
     return {context.epoch(), {Kind::kList}, {{seat, encode(signed_list)}}};
   }
 
+  // Seat 1's, with a report and one join of its own catalogue.
+  PackedLists packed_list(const Catalogue& catalogue) const {
+    List list{.changes = catalogue.names(), .is_tight = true};
+    list.reports.add(5);
+    PackedLists packed = catalogue.packed(list);
+    packed.signers = {{{1}, Signed<List>::by(key_of(relay_in(1)), context.scope(Purpose::kList), list).signature}};
+    return packed;
+  }
+
+  Effects hear(const Message& message) { return node->step(now, Received{kLink, encode(message)}); }
+
+  template <typename Kind>
+  static std::size_t count_of(const Effects& effects) {
+    return std::ranges::count(effects.sends, Message(Kind{}).index(),
+                              [](const Send& send) { return send.message->front(); });
+  }
+
   std::vector<std::uint32_t> reports_wanted_after(const Message& message) {
     const Effects effects = node->step(now, Received{kLink, encode(message)});
     EXPECT_THAT(effects.closes, IsEmpty());
@@ -69,6 +87,31 @@ TEST_F(ListsTest, APeerThatPassesOneOnIsAskedOnlyForWhatItAnnounces) {
   EXPECT_THAT(reports_wanted_after(passed_on), IsEmpty());
   const Have have{context.epoch(), {{{Kind::kReport}, body_of<List>(passed_on.parts[0].bytes).reports}}};
   EXPECT_THAT(reports_wanted_after(have), ElementsAre(5));
+}
+
+TEST_F(ListsTest, APackedOneWaitsForItsSendersCatalogueAndNoOther) {
+  const Catalogue theirs(context, {{20, 7, 7}});
+  EXPECT_EQ(count_of<GetCatalogue>(hear(packed_list(theirs))), 1);
+  EXPECT_THAT(reports_wanted_after(CatalogueNames{{}, {{20, 8, 8}}}), IsEmpty());
+  EXPECT_THAT(reports_wanted_after(CatalogueNames{{}, theirs.names()}), ElementsAre(5));
+}
+
+TEST_F(ListsTest, ASeatCanHaveTheNodeFetchOnlyOneCatalogue) {
+  hear(packed_list(Catalogue(context, {{20, 7, 7}})));
+  const Catalogue second(context, {{21, 7, 7}});
+  EXPECT_EQ(count_of<GetCatalogue>(hear(packed_list(second))), 0);
+  EXPECT_THAT(reports_wanted_after(CatalogueNames{{}, second.names()}), IsEmpty());
+}
+
+TEST_F(ListsTest, ACatalogueIsServedOnceOnALink) {
+  EXPECT_EQ(count_of<CatalogueNames>(hear(GetCatalogue{})), 1);
+  EXPECT_EQ(count_of<CatalogueNames>(hear(GetCatalogue{})), 0);
+}
+
+TEST_F(ListsTest, APlaceBeyondTheCatalogueClosesTheLink) {
+  PackedLists packed = packed_list(Catalogue(context, Directory{}));
+  packed.places.set.add(0);
+  EXPECT_THAT(hear(packed).closes, ::testing::SizeIs(1));
 }
 
 }  // namespace

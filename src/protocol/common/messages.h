@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/term.h"
+#include "log/tight_set.h"
 #include "protocol/common/epoch_set.h"
 #include "protocol/events.h"
 #include "protocol/view.h"
@@ -388,6 +389,33 @@ struct HaveTable {
   Epoch epoch;
 };
 
+// From here to BlockLists, they are sent only about version 6. See peers/catalogue.h.
+
+// One node's lists, which are alike but for their signatures.
+struct PackedLists {
+  struct Signer {
+    Seat seat;
+    Signature signature;
+  };
+
+  Epoch epoch;
+  List rest;  // Without the names that the catalogue has.
+  Digest catalogue;
+  TightSet places;  // Of those names.
+  std::vector<Signer> signers;
+};
+struct GetCatalogue {
+  Epoch epoch;
+};
+struct CatalogueNames {
+  Epoch epoch;
+  std::vector<ChangeName> names;
+};
+struct BlockLists {  // Ahead of a block's outline, for a node that has no lists.
+  Digest block;
+  Bytes frame;  // Of zstd.
+};
+
 // The answer to any Get: ask elsewhere.
 struct Unavailable {
   Epoch epoch;
@@ -405,6 +433,7 @@ using Message =
                  Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
                  Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Retired<27>,
                  GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists, ShortOutline, Endorsements,
-                 Restarted, GetRestart, RestartPage, GetStance, Stance, client::RefreshFile, HaveTable>;
+                 Restarted, GetRestart, RestartPage, GetStance, Stance, client::RefreshFile, HaveTable, PackedLists,
+                 GetCatalogue, CatalogueNames, BlockLists>;
 
 }  // namespace driftway

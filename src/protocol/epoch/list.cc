@@ -40,7 +40,8 @@ List make_list(const Context& context, const LocalState& local, const Pool& pool
             .reports = pool.held({Kind::kReport}),
             .directory_size = states_size ? directory.relays_in_network() : 0,
             .previous_was_late = previous_was_late(context, local),
-            .nonces = pool.held({Kind::kNonce})};
+            .nonces = pool.held({Kind::kNonce}),
+            .is_tight = has_tight_lists(context)};
   const Bitmap silent =
       context.takes_attendance() ? Bitmap{} : silent_newcomers(context, pool, local.gaps.before(context.epoch()));
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {

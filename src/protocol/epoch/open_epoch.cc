@@ -39,6 +39,7 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       roles_(*context_, local.settings),
       gossip_(outbox, peers, pool_, context_->epoch()),
       expander_(outbox, peers, pool_, gossip_),
+      unpacker_(outbox, peers, pool_, gossip_),
       journal_(outbox, pool_, context_->epoch()),
       publisher_(*context_, roles_, pool_, journal_, gossip_),
       cutoff_(*context_, roles_, outbox, peers, pool_, local),
@@ -144,6 +145,12 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
   } else if (const auto* lists = std::get_if<ShortLists>(&message)) {
     if (lists->epoch != context.epoch()) return;
     lists->block ? candidates_.on_message(link, message) : on_expanded(expander_.on_short_lists(link, *lists));
+  } else if (const auto* packed = std::get_if<PackedLists>(&message)) {
+    on_items(link, {context.epoch(), {Kind::kList}, unpacker_.on_packed(link, *packed)});
+  } else if (const auto* request = std::get_if<GetCatalogue>(&message)) {
+    unpacker_.on_request(link, *request);
+  } else if (const auto* catalogue = std::get_if<CatalogueNames>(&message)) {
+    on_expanded(unpacker_.on_catalogue(link, *catalogue), link);
   } else if (const auto* pushed = std::get_if<ShortOutline>(&message)) {
     const Part* list = pool_.find({Kind::kList}, pushed->leader.value);
     if (list != nullptr) on_pushed(link, toggled_by(*list, pushed->outline));
@@ -179,9 +186,12 @@ void OpenEpoch::on_pushed(LinkId link, const Outline& outline) {
 
 // A list's signer claims to hold what it names, so no announcement is waited for, or made to it. A peer that only
 // passes the list on claims nothing, and must not be blamed for reports that a colluder made up.
-void OpenEpoch::offer_listed_reports(LinkId link, const Part& list) {
+void OpenEpoch::offer_what_it_names(LinkId link, const Part& list) {
   if (!peers_.all().at(link).seats.has(list.slot)) return;
-  gossip_.on_have(link, {context_->epoch(), {{{Kind::kReport}, body_of<List>(list.bytes).reports}}}, progress());
+  const auto named = body_of<List>(list.bytes);
+  gossip_.on_have(link,
+                  {context_->epoch(), {{{Kind::kReport}, named.reports}, {{Kind::kChange}, named.changed_slots()}}},
+                  progress());
 }
 
 void OpenEpoch::on_items(LinkId link, const Items& items) {
@@ -204,17 +214,17 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
     if (are_reports) note_unknown_part(Section::kReports, item.slot);
     if (topic.kind == Kind::kNonce) note_unknown_part(Section::kNonces, item.slot);
     pool_.add(topic, item);
-    gossip_.on_new_item(link, item);
-    if (topic.kind == Kind::kList) offer_listed_reports(link, item);
+    gossip_.on_new_item(link, topic, item);
+    if (topic.kind == Kind::kList) offer_what_it_names(link, item);
   }
   gossip_.on_items(link, items);
 }
 
 // A false one may have waited for another peer's list, and must not close that peer's link.
-void OpenEpoch::on_expanded(const std::vector<Part>& lists) {
+void OpenEpoch::on_expanded(const std::vector<Part>& lists, std::optional<LinkId> passed_on_by) {
   for (const Part& list : lists) {
-    const std::optional<LinkId> signer = peers_.link_to(Seat{list.slot});
-    if (signer) objection_to([&] { on_items(*signer, {context_->epoch(), {Kind::kList}, {list}}); });
+    const std::optional<LinkId> source = peers_.link_to(Seat{list.slot}).or_else([&] { return passed_on_by; });
+    if (source) objection_to([&] { on_items(*source, {context_->epoch(), {Kind::kList}, {list}}); });
   }
 }
 

@@ -6,6 +6,7 @@
 #include "protocol/epoch/sealer.h"
 #include "protocol/epoch/voter.h"
 #include "protocol/epoch/wait.h"
+#include "protocol/peers/packed_lists.h"
 #include "protocol/peers/short_lists.h"
 
 namespace driftway {
@@ -48,8 +49,8 @@ class OpenEpoch {
   bool has_endorsed() const { return promises_.endorsed() != nullptr; }
   void note_unknown_part(Section section, std::uint32_t slot);
   void on_items(LinkId link, const Items& items);
-  void on_expanded(const std::vector<Part>& lists);
-  void offer_listed_reports(LinkId link, const Part& list);
+  void on_expanded(const std::vector<Part>& lists, std::optional<LinkId> passed_on_by = {});
+  void offer_what_it_names(LinkId link, const Part& list);
   void keep_early_pledges();
   void on_pushed(LinkId link, const Outline& outline);
   void dispatch_arrivals();
@@ -73,6 +74,7 @@ class OpenEpoch {
   Pool pool_;
   Gossip gossip_;
   ListExpander expander_;
+  ListUnpacker unpacker_;
   Journal journal_;
   Publisher publisher_;
   Cutoff cutoff_;

@@ -1,5 +1,7 @@
 #include "protocol/epoch/proposer.h"
 
+#include <ranges>
+
 #include "log/inclusion.h"
 #include "log/tickets.h"
 #include "protocol/common/items.h"
@@ -46,21 +48,31 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
                      {publisher_.sign(*leader->second, Purpose::kProposal, view.value, Proposal{view, *block})});
 }
 
+void Proposer::weigh_new_lists() {
+  for (const std::uint32_t seat : pool_.held({Kind::kList}).members()) {
+    if (reports_named_by_.contains(seat)) continue;
+    auto list = body_of<List>(pool_.find({Kind::kList}, seat)->bytes);
+    reports_named_by_[seat] = list.reports.count();
+    if (list.is_tight && gossip_.list_forms().unknown_tags_in(std::move(list)) > kFewTags) bloated_.add(seat);
+  }
+}
+
 // The fullest lists refuse the fewest reports.
 std::vector<Part> Proposer::fullest_quorum_of_lists(View view) const {
-  std::multimap<std::tuple<bool, std::size_t, std::size_t>, Part, std::greater<>> by_reports;
-  for (Part& part : pool_.copy({Kind::kList}, pool_.held({Kind::kList}))) {
-    const auto list = body_of<List>(part.bytes);
-    const bool is_usable = view < kGivesUpOnMissingFrom || !lacks_any_of(pool_, list);
-    const std::size_t lacking = view < kGivesUpOnMissingFrom ? 0 : change_supply_.lacking_of(list);
-    by_reports.emplace(std::tuple(is_usable, SIZE_MAX - lacking, list.reports.count()), std::move(part));
+  std::multimap<std::tuple<bool, std::size_t, bool, std::size_t>, std::uint32_t, std::greater<>> by_worth;
+  for (const auto& [seat, reports] : reports_named_by_) {
+    bool is_usable = true;
+    std::size_t lacking = 0;
+    if (view >= kGivesUpOnMissingFrom) {
+      const auto list = body_of<List>(pool_.find({Kind::kList}, seat)->bytes);
+      is_usable = !lacks_any_of(pool_, list);
+      lacking = change_supply_.lacking_of(list);
+    }
+    by_worth.emplace(std::tuple(is_usable, SIZE_MAX - lacking, !bloated_.has(seat), reports), seat);
   }
-  std::vector<Part> chosen;
-  for (auto& [reports, part] : by_reports) {
-    if (chosen.size() < context_.thresholds.quorum()) chosen.push_back(std::move(part));
-  }
-  std::ranges::sort(chosen, {}, &Part::slot);
-  return chosen;
+  Bitmap chosen;
+  for (const auto& [worth, seat] : by_worth | std::views::take(context_.thresholds.quorum())) chosen.add(seat);
+  return pool_.copy({Kind::kList}, chosen);
 }
 
 Proposer::Draft::Basis Proposer::basis_in(View view) const {
@@ -89,7 +101,8 @@ void Proposer::make_draft(View view) {
 }
 
 std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed) {
-  if (pool_.held({Kind::kList}).count() < context_.thresholds.quorum() ||
+  weigh_new_lists();
+  if ((pool_.held({Kind::kList}) - (is_pressed ? Bitmap{} : bloated_)).count() < context_.thresholds.quorum() ||
       valid_dealings_.count() < context_.sharing.threshold) {
     return std::nullopt;
   }

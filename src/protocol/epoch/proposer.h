@@ -10,7 +10,7 @@ namespace driftway {
 // A leader's part in a view.
 class Proposer {
  public:
-  Proposer(const Context& context, const Roles& roles, Outbox& outbox, const Pool& pool, const Gossip& gossip,
+  Proposer(const Context& context, const Roles& roles, Outbox& outbox, const Pool& pool, Gossip& gossip,
            Publisher& publisher, RosterChanges& changes, ChangeSupply& change_supply, Candidates& candidates,
            const Bitmap& valid_dealings)
       : context_(context),
@@ -39,6 +39,7 @@ class Proposer {
     Inclusion inclusion;
   };
 
+  void weigh_new_lists();
   Draft::Basis basis_in(View view) const;
   bool is_thin(const Draft& draft) const;
   bool needs_a_new_draft(View view, bool is_pressed) const;
@@ -46,7 +47,7 @@ class Proposer {
 
   // The block that an honest leader makes of its pool. Empty while it lacks a list, a dealing, a report or a nonce that
   // it needs. Unless `is_pressed`, it is also empty while the lists so far would refuse many reports that the leader
-  // holds.
+  // holds, or are a quorum only with bloated ones.
   std::optional<Block> block_from_pool(View view, bool is_pressed);
   std::vector<Part> fullest_quorum_of_lists(View view) const;
 
@@ -54,12 +55,16 @@ class Proposer {
   const Roles& roles_;
   Outbox& outbox_;
   const Pool& pool_;
-  const Gossip& gossip_;
+  Gossip& gossip_;
   Publisher& publisher_;
   RosterChanges& changes_;
   ChangeSupply& change_supply_;
   Candidates& candidates_;
   const Bitmap& valid_dealings_;
+  std::map<std::uint32_t, std::size_t> reports_named_by_;  // Of each pooled list.
+  // Lists with many tags that the directory does not explain. A colluder can make those up, and every node would have
+  // to fetch and keep them.
+  Bitmap bloated_;
   std::optional<Draft> draft_;
   SteadyTime propose_at_;
   bool has_just_tried_ = false;

@@ -1,1 +1,1 @@
-driftway_library(protocol_peers driftway_protocol_common)
+driftway_library(protocol_peers driftway_files driftway_protocol_common)

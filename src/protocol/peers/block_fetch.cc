@@ -67,20 +67,19 @@ std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message)
   if (const auto* lists = std::get_if<ShortLists>(&message); lists != nullptr && lists->block == hash_) {
     attempt->lists = *lists;
   }
+  if (const auto* lists = std::get_if<BlockLists>(&message); lists != nullptr && lists->block == hash_) {
+    attempt->lists = *lists;
+  }
   const auto* outline = std::get_if<Outline>(&message);
   if (outline == nullptr || outline->header.hash() != hash_) return std::nullopt;
   return on_outline(*attempt, *outline);
 }
 
 std::optional<Block> BlockFetch::on_outline(Attempt& attempt, const Outline& outline) {
-  const ShortLists lists = std::exchange(attempt.lists, {});
   const std::size_t most_bytes = largest_list_bytes(peers_.overlay().context().genesis(), outline.header.relays);
-  // An honest peer may be passing on an invalid proposal, whose lists then come as pieces.
-  const bool are_short = lists.lists.size() <= seats_ && std::ranges::all_of(lists.holdings, [&](const Bytes& each) {
-                           return each.size() <= most_bytes;
-                         });
+  const auto expand = [&](const auto& lists) { return expanded(lists, seats_, most_bytes); };
   PartsBySlot beside_pool;
-  for (Part& list : are_short ? expanded(lists) : std::vector<Part>()) {
+  for (Part& list : std::visit(expand, std::exchange(attempt.lists, {}))) {
     if (outline.slots[Section::kLists].has(list.slot) && pool_.find({Kind::kList}, list.slot) == nullptr)
       beside_pool[Section::kLists].emplace(list.slot, std::move(list));
   }

@@ -42,7 +42,8 @@ class BlockFetch {
     using PeerRequest::PeerRequest;
 
     bool has_outline = false;
-    ShortLists lists;  // They come just before the outline, for a node that has none of its own.
+    std::variant<ShortLists, BlockLists>
+        lists;  // They come just before the outline, for a node that has none of its own.
   };
 
   void begin_again();

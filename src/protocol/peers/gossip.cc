@@ -63,7 +63,8 @@ void Gossip::on_items(LinkId link, const Items& items) {
   announced_ = 0;
 }
 
-void Gossip::on_new_item(LinkId link, const Part& item) {
+void Gossip::on_new_item(LinkId link, Topic topic, const Part& item) {
+  list_forms_.on_new_item(topic);
   gained_ += item.bytes.size();
   gained_by_[link] += item.bytes.size();
 }
@@ -80,6 +81,10 @@ bool Gossip::may_serve(LinkId link) const {
   return peers_.may_serve(link) && (!peers_.is_probing() || while_probing_.available(outbox_.now.steady));
 }
 
+bool Gossip::are_both_seated(LinkId link) const {
+  return peers_.overlay().roles().is_member() && !peers_.all().at(link).seats.empty();
+}
+
 void Gossip::serve(LinkId link, Topic topic, Exchange& exchange) {
   if (!exchange.owed.empty() && may_serve(link)) {
     exchange.owed = exchange.owed & pool_.held(topic);
@@ -87,7 +92,9 @@ void Gossip::serve(LinkId link, Topic topic, Exchange& exchange) {
     for (std::span rest(parts); !rest.empty() && may_serve(link);) {
       Items page{epoch_, topic, take_page(rest)};
       exchange.served |= slots_of(page.parts);
-      const std::size_t bytes = outbox_.send(std::span(&link, 1), std::move(page));
+      const bool may_pack = topic.kind == Kind::kList && page.parts.size() == 1 && are_both_seated(link);
+      std::optional<Message> packed = may_pack ? list_forms_.packed(page.parts) : std::nullopt;
+      const std::size_t bytes = outbox_.send(std::span(&link, 1), std::move(packed).value_or(std::move(page)));
       peers_.charge(link, bytes);
       if (peers_.is_probing()) while_probing_.spend(outbox_.now.steady, bytes);
     }
@@ -195,9 +202,9 @@ void Gossip::push_to_members(const Outline& outline, Seat leader) const {
 void Gossip::push_to_members(Topic topic, std::vector<Part> parts) {
   const bool has_time = judging_ends_ > outbox_.now.steady + outbox_.timeouts.collected_round;
   const std::vector<LinkId> links = has_time ? narrowed_to_collectors(peers_, members(), topic) : members();
-  if (topic.kind == Kind::kList && is_worth_shortening(parts)) {
-    outbox_.send(links, shortened(epoch_, parts));
-    return;
+  if (topic.kind == Kind::kList) {
+    const auto smaller = list_forms_.to_push(parts);
+    if (smaller) return void(outbox_.send(links, *smaller));
   }
   for (std::span rest(parts); !rest.empty();) outbox_.send(links, Items{epoch_, topic, take_page(rest)});
 }

@@ -6,6 +6,7 @@
 
 #include "protocol/common/pool.h"
 #include "protocol/peers/dealing_choice.h"
+#include "protocol/peers/list_forms.h"
 #include "protocol/peers/peers.h"
 
 namespace driftway {
@@ -18,7 +19,7 @@ class Gossip {
   void on_have(LinkId link, const Have& have, const Progress& own);
   void on_want(LinkId link, const Want& want);
   void on_items(LinkId link, const Items& items);
-  void on_new_item(LinkId link, const Part& item);  // It was checked, and the pool lacked it.
+  void on_new_item(LinkId link, Topic topic, const Part& item);  // It was checked, and the pool lacked it.
   void on_peer_progress() { announced_ = 0; }
   void advance(const Progress& own);
 
@@ -48,6 +49,8 @@ class Gossip {
   void want_no_more(Topic topic) { sated_.insert(topic); }
   bool wants(Topic topic) const { return !sated_.contains(topic); }
 
+  ListForms& list_forms() { return list_forms_; }
+
   // Whether at least half of the neighbours have announced all of these slots.
   bool has_spread(Topic topic, const Bitmap& slots) const;
 
@@ -76,6 +79,7 @@ class Gossip {
   Exchange& exchange_with(LinkId link, Topic topic);
   bool carries_reports(const Peer& peer) const;
   bool may_serve(LinkId link) const;
+  bool are_both_seated(LinkId link) const;
   void serve(LinkId link, Topic topic, Exchange& exchange);
   void announce(const Progress& own);
   bool announce_to(LinkId link, const Peer& peer);  // Whether there was news for it.
@@ -106,6 +110,7 @@ class Gossip {
   DealingChoice dealings_{outbox_, peers_.overlay().context()};
   std::set<Topic> sated_;
   SteadyTime judging_ends_;
+  ListForms list_forms_{outbox_, peers_, epoch_};
   View asked_in_;
   bool round_is_needed_ = false;
   SteadyTime round_at_;

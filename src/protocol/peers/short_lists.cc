@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "files/patch.h"
+
 namespace driftway {
 namespace {
 
@@ -23,7 +25,15 @@ Part whole_list(const ShortLists::Short& list, ByteView holding) {
   return {list.seat.value, writer.take()};
 }
 
+void toggle(Bitmap& slots, const Bitmap& listed) {
+  const Bitmap only_listed = listed - slots;
+  slots = slots - listed;
+  slots |= only_listed;
+}
+
 }  // namespace
+
+Signature signature_of(const Part& list) { return decode<Signature>(ByteView(list.bytes).last(sizeof(Signature))); }
 
 bool is_worth_shortening(const std::vector<Part>& lists) {
   return std::ranges::any_of(lists, [](const Part& list) { return list.bytes.size() > kLongListBytes; });
@@ -32,16 +42,22 @@ bool is_worth_shortening(const std::vector<Part>& lists) {
 ShortLists shortened(Epoch epoch, const std::vector<Part>& lists) {
   ShortLists message{.epoch = epoch};
   for (const Part& list : lists) {
-    const auto signature = decode<Signature>(ByteView(list.bytes).last(sizeof(Signature)));
     message.lists.push_back(
-        {{list.slot}, Reader(list.bytes).get<WallTime>(), holding_hash(holding_of(list)), signature});
+        {{list.slot}, Reader(list.bytes).get<WallTime>(), holding_hash(holding_of(list)), signature_of(list)});
   }
   return message;
 }
 
 // The block may be a proposal that nobody has checked.
-std::optional<Message> lists_of(const Block& block) {
+std::optional<Message> lists_of(const Block& block, const Context& open) {
   const std::vector<Part>& lists = block.body[Section::kLists];
+  const auto is_tight = [](const Part& list) {
+    return !objection_to([&] { require(body_of<List>(list.bytes).is_tight, "it is loose"); });
+  };
+  if (has_tight_lists(open) && std::ranges::any_of(lists, is_tight)) {
+    BlockLists message{block.header.hash(), make_patch(encode(lists), {})};
+    return encode(Message(message)).size() <= kLargestMessageBytes ? std::optional(std::move(message)) : std::nullopt;
+  }
   const auto is_cut_short = [](const Part& list) { return list.bytes.size() < sizeof(WallTime) + sizeof(Signature); };
   if (encode(lists).size() > ShortLists::kMostExpandedBytes || std::ranges::any_of(lists, is_cut_short)) return {};
   ShortLists message = shortened(block.header.epoch, lists);
@@ -54,7 +70,17 @@ std::optional<Message> lists_of(const Block& block) {
   return encode(message).size() <= kMostBytesOfLists ? std::optional(std::move(message)) : std::nullopt;
 }
 
-std::vector<Part> expanded(const ShortLists& of_a_block) {
+// An honest peer may be passing on an invalid proposal, so lists that are too long are no fault.
+std::vector<Part> expanded(const BlockLists& of_a_block, std::size_t seats, std::size_t most_bytes_of_one) {
+  std::vector<Part> lists;
+  objection_to(
+      [&] { lists = decode<std::vector<Part>>(apply_patch(of_a_block.frame, {}, seats * most_bytes_of_one)); });
+  return lists.size() <= seats ? lists : std::vector<Part>();
+}
+
+std::vector<Part> expanded(const ShortLists& of_a_block, std::size_t seats, std::size_t most_bytes_of_one) {
+  const auto is_too_long = [&](const Bytes& holding) { return holding.size() > most_bytes_of_one; };
+  if (of_a_block.lists.size() > seats || std::ranges::any_of(of_a_block.holdings, is_too_long)) return {};
   std::map<Digest, ByteView> holdings;
   require(of_a_block.holdings.size() <= kMostSeats, "there are too many holdings");
   for (const Bytes& holding : of_a_block.holdings) holdings.emplace(holding_hash(holding), holding);
@@ -69,11 +95,9 @@ std::vector<Part> expanded(const ShortLists& of_a_block) {
 }
 
 Outline toggled_by(const Part& list, Outline outline) {
-  const Bitmap listed = body_of<List>(list.bytes).reports;
-  Bitmap& reports = outline.slots[Section::kReports];
-  const Bitmap only_listed = listed - reports;
-  reports = reports - listed;
-  reports |= only_listed;
+  const auto named = body_of<List>(list.bytes);
+  toggle(outline.slots[Section::kReports], named.reports);
+  if (named.is_tight) toggle(outline.slots[Section::kChanges], named.changed_slots());
   return outline;
 }
 

@@ -10,11 +10,14 @@
 
 namespace driftway {
 
+Signature signature_of(const Part& list);
 bool is_worth_shortening(const std::vector<Part>& lists);
 ShortLists shortened(Epoch epoch, const std::vector<Part>& lists);
 // All the lists of a block, for a node that has none. Empty if they are too long even so.
-std::optional<Message> lists_of(const Block& block);
-std::vector<Part> expanded(const ShortLists& of_a_block);  // Throws Invalid.
+std::optional<Message> lists_of(const Block& block, const Context& open);
+// Empty if no valid block has so many, or such long ones. Throws Invalid.
+std::vector<Part> expanded(const ShortLists& of_a_block, std::size_t seats, std::size_t most_bytes_of_one);
+std::vector<Part> expanded(const BlockLists& of_a_block, std::size_t seats, std::size_t most_bytes_of_one);
 
 // Turns an outline into that of a ShortOutline, and back.
 Outline toggled_by(const Part& list, Outline outline);

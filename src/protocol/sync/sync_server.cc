@@ -83,7 +83,7 @@ std::size_t SyncServer::send_lists(LinkId link, Epoch epoch, const Outline& outl
   if (theirs.member && theirs.epoch == epoch) return 0;
   const std::shared_ptr<const Block> block = find_block(epoch, outline.header.hash(), open);
   for (const Part& list : block->body[Section::kLists]) work_bytes_ += list.bytes.size();
-  const std::optional<Message> lists = lists_of(*block);
+  const std::optional<Message> lists = lists_of(*block, open.context());
   return lists ? outbox_.send(std::span(&link, 1), *lists) : 0;
 }
 
