@@ -167,6 +167,38 @@ TEST(Floods, OfJoinsCostAMemberLessThanAByteForEachNameOfEachList) {
   EXPECT_LT(bytes_after_the_close(kJoins), bytes_after_the_close(0) + 100 * kJoins);
 }
 
+// Some also meet a row that never asks, and must not be kept out by it.
+TEST(Floods, OfJoinsThatMeetInASlotLeaveEveryMemberWithTheSameOnes) {
+  Scene scene({.honest_nodes = 8,
+               .honest_relays = 32,
+               .seats = 16,
+               .epoch_length = Seconds{600},
+               .most_changes = 800,
+               .most_newcomers = 2000});
+  scene.run_epochs(1);
+  const Context& context = *scene.simulation.reference.open().context;
+  Directory directory = *scene.node(0).installation.directory;
+  std::map<std::uint32_t, int> asking;
+  for (Host added = 0; added < 2000; ++added) {
+    Installation& own = scene.node(added % 8).installation;
+    const HostedRelay relay = scene.simulation.population.new_relay(own.addresses);
+    directory.by_id[relay.description.id] = {relay.key.public_key(), own.addresses};
+    if (added % 20 >= 7) continue;  // It never asks.
+    own.settings.relays.push_back(relay);
+    ++asking[change_slot(context, relay.description.id)];
+  }
+  ASSERT_LT(asking.size(), 700);
+  for (Machine& machine : scene.simulation.machines) {
+    machine.set_directory(std::make_shared<const Directory>(directory));
+    machine.restart();
+  }
+  scene.run_epochs(1);
+  const Body& body = scene.last_sealed().block->body;
+  EXPECT_EQ(body[Section::kChanges].size(), asking.size());
+  const auto first = body_of<List>(body[Section::kLists][0].bytes);
+  for (const Part& list : body[Section::kLists]) EXPECT_TRUE(body_of<List>(list.bytes).changes == first.changes);
+}
+
 TEST(Floods, OfNamesThatColludersMakeUpStayOutOfTheBlock) {
   Scene scene({.honest_nodes = 9,
                .honest_relays = 9,

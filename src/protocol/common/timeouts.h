@@ -22,6 +22,7 @@ struct Timeouts {
   Milliseconds clock_doubt = share(4, Seconds{60});  // Half of the time in which an overdue epoch must be sealed.
   Milliseconds announce = share(400, Seconds{1}, Milliseconds{40});
   Milliseconds announce_after_close = std::min(announce, Milliseconds{500});
+  Milliseconds join_turn = 15 * announce;                   // For a request to reach every node.
   Milliseconds request = share(8, Seconds{2}, Seconds{1});  // Then another peer is asked.
   Milliseconds hedge{300};                                  // A long round trip. Then another peer is asked as well.
   Milliseconds collected_round = 2 * hedge;  // What a round through collectors takes, with the direct ones after it.

@@ -336,7 +336,7 @@ void OpenEpoch::advance_until_decided() {
 
   guard_.advance();
   cutoff_.advance();
-  if (local_.caught_up_at && !std::exchange(changes_requested_, true)) {
+  if (local_.caught_up_at && (!std::exchange(changes_requested_, true) || changes_.has_more_to_request())) {
     changes_.publish_requests();
     changes_.take_up([this](const Part& change) { return changes_.backs(change); });
   }

@@ -72,11 +72,15 @@ bool RosterChanges::has_successor(const HostedRelay& old) const {
 
 void RosterChanges::publish_requests() {
   std::map<std::uint32_t, Part> by_slot;
+  join_turns_.begin_round();
   const auto request = [&](const SecretKey& key, decltype(Change::request) what,
                            const std::optional<Succession>& succession = {}) {
     const Change change{std::move(what), succession};
     const std::uint32_t slot = change_slot(context_, change.id());
-    if (!pool_.held(kChanges).has(slot)) by_slot.emplace(slot, publisher_.sign(key, Purpose::kChange, slot, change));
+    if (pool_.held(kChanges).has(slot)) return;
+    if (!find_relay(context_.state.roster, change.id()) && !join_turns_.has_come(change.id(), *local_.directory))
+      return;
+    by_slot.emplace(slot, publisher_.sign(key, Purpose::kChange, slot, change));
   };
 
   const bool any_leaves = std::ranges::any_of(local_.settings.relays, &HostedRelay::leaving);

@@ -2,6 +2,7 @@
 
 #include "log/inclusion.h"
 #include "protocol/common/local_state.h"
+#include "protocol/epoch/join_turns.h"
 #include "protocol/epoch/publisher.h"
 
 namespace driftway {
@@ -12,6 +13,7 @@ class RosterChanges {
   RosterChanges(const Context& context, LocalState& local, Outbox& outbox, Pool& pool, Publisher& publisher);
 
   void publish_requests();  // Those that are not in the pool yet.
+  bool has_more_to_request() { return join_turns_.needs_another_round(); }
 
   // Whether the node passes the change on and lists it. Another node's directory may differ, so refusal is no fault.
   bool backs(const Part& change) const;
@@ -48,6 +50,7 @@ class RosterChanges {
   Pool& pool_;
   Publisher& publisher_;
   const SteadyTime opened_at_;
+  JoinTurns join_turns_{context_, outbox_};
   std::map<LinkId, std::vector<Part>> set_aside_;
   CommitteeKeys outgoing_;  // In a term's first epoch, those of the last term.
 };
