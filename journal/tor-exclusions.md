@@ -36,3 +36,16 @@ These were reasoned, and not built. The counts are for 10,000 routers and a list
 | The addresses between the listed ones, as masks | About 40,000 patterns. |
 | Only closing circuits | The stream's first bytes may have left by then. |
 | Closing the hop by `ExitNodes` too, as a second lock | Tor then [builds no circuit at all](bugs/closed-exit-hop-stops-onion-services.md). |
+
+## After a follower has stopped
+
+Nobody then puts the exclusion back, so [a second closing](bugs/a-controller-opens-a-stopped-followers-exits.md) must stop exits and spare onions. Only the last was built.
+
+| Option | Why, or why not |
+|---|---|
+| Holding every stream | It is simplest, and no other option undoes it. But it holds visits to onion services too, so it is only the fallback. |
+| `OnionTrafficOnly` on each port | It would rewrite the user's ports, and a `TransPort` does not take it. |
+| `RejectPlaintextPorts` with every port | It passes lookups and `.exit` names. |
+| `MiddleNodes` with no router | Onion circuits have a middle too. |
+| Every exit in `ExcludeNodes` | Tor would give up a guard that is also an exit. |
+| A few real exits in `ExitNodes`, and the same in `ExcludeNodes` | Tor counts them as known exits, and so goes on building onion circuits, but never picks one. |

@@ -89,7 +89,27 @@ fn read_head(output: impl BufRead, header: &dyn Fn(&str, &str)) -> io::Result<An
     if head.limit() == 0 { Err(io::Error::other("its headers are too long")) } else { Ok(Answer::default()) }
 }
 
-fn start(url: &str, proxy: &str) -> io::Result<Child> {
+/// The lines of curl's configuration for one request.
+fn request(url: &str, proxy: &str) -> String {
+    format!("url = {}\nproxy = {}\n", quoted(url), quoted(proxy))
+}
+
+/// curl sends an IPv6 address to SOCKS5 as a name if the URL has a name, and is only connected to that address. This
+/// is not for https, whose certificate would have to be that name's.
+fn request_by_name(url: &str, proxy: &str) -> Option<String> {
+    const STAND_IN: &str = "ipv6.invalid";
+    let (authority, path) = url.strip_prefix("http://")?.split_once('/')?;
+    let (user, host_and_port) = authority.split_at(authority.find('[')?);
+    let (host, port) = host_and_port.split_at(host_and_port.find(']')? + 1);
+    Some(format!(
+        "{}connect-to = {}\nheader = {}\n",
+        request(&format!("http://{user}{STAND_IN}{port}/{path}"), proxy),
+        quoted(&format!("{STAND_IN}::{host}:")),
+        quoted(&format!("Host: {host}{}", if port == ":80" { "" } else { port })),
+    ))
+}
+
+fn start(request: &str) -> io::Result<Child> {
     const PR_SET_PDEATHSIG: c_int = 1;
     const SIGKILL: c_ulong = 9;
     let mut command = Command::new("curl");
@@ -107,13 +127,13 @@ fn start(url: &str, proxy: &str) -> io::Result<Child> {
             .pre_exec(|| if prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 { Ok(()) } else { Err(io::Error::last_os_error()) });
     }
     let mut curl = command.spawn().map_err(|error| io::Error::other(format!("curl cannot be run: {error}")))?;
-    // Not as arguments, which other users can read. Either may hold a password. If curl has ended, it says why.
-    write!(curl.stdin.take().unwrap(), "url = {}\nproxy = {}\n", quoted(url), quoted(proxy)).ok();
+    // Not as arguments, which other users can read. It may hold a password. If curl has ended, it says why.
+    curl.stdin.take().unwrap().write_all(request.as_bytes()).ok();
     Ok(curl)
 }
 
-fn run(url: &str, proxy: &str, body: &mut dyn Write, header: &dyn Fn(&str, &str)) -> io::Result<Answer> {
-    let mut curl = start(url, proxy)?;
+fn run(request: &str, body: &mut dyn Write, header: &dyn Fn(&str, &str)) -> io::Result<Answer> {
+    let mut curl = start(request)?;
     let copied = Output::of(curl.stdout.take().unwrap(), body).and_then(|output| {
         let mut output = BufReader::new(output);
         let answer = read_head(&mut output, header)?;
@@ -149,17 +169,20 @@ impl Http for Curl {
 
     fn get_with_headers(&self, url: &str, body: &mut dyn Write, header: &dyn Fn(&str, &str)) -> io::Result<Answer> {
         let Self::Through(proxy) = self else {
-            return self.may_get(url).and_then(|()| run(url, "", body, header));
+            return self.may_get(url).and_then(|()| run(&request(url, ""), body, header));
         };
         // With any other scheme, curl would ask the DNS itself. With an empty address, it would use no proxy.
         let Some((scheme @ ("socks5h" | "socks4a" | "http" | "https"), address)) = proxy.split_once("://") else {
             return Err(io::Error::other("the proxy must start with socks5h://, socks4a://, http:// or https://"));
         };
-        run(url, proxy, body, header).or_else(|error| {
-            // Reply 2 is "not allowed". Tor's SafeSocks says that of an address, but takes it as a name by SOCKS4a.
+        run(&request(url, proxy), body, header).or_else(|error| {
+            // Reply 2 is "not allowed". Tor's SafeSocks says that of an address, but takes it as a name.
             let words = error.to_string();
-            let wants_name = scheme == "socks5h" && words.contains("SOCKS5") && words.ends_with("(2)");
-            if wants_name { run(url, &format!("socks4a://{address}"), body, header).or(Err(error)) } else { Err(error) }
+            if scheme != "socks5h" || !words.contains("SOCKS5") || !words.ends_with("(2)") {
+                return Err(error);
+            }
+            let by_name = request_by_name(url, proxy).unwrap_or_else(|| request(url, &format!("socks4a://{address}")));
+            run(&by_name, body, header).or(Err(error))
         })
     }
 }

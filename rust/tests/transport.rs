@@ -169,6 +169,28 @@ fn a_socks_proxy_that_refuses_an_address_gets_it_as_a_name() {
 }
 
 #[test]
+fn a_socks_proxy_that_refuses_an_ipv6_address_gets_it_as_a_name_and_the_server_sees_no_difference() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy = format!("socks5h://{}", listener.local_addr().unwrap());
+    let heard = thread::spawn(move || {
+        let refusal: &[&[u8]] = &[b"\x05\0", b"\x05\x02\0\x01\0\0\0\0\0\0"];
+        let success: &[&[u8]] = &[b"\x05\0", b"\x05\0\0\x01\0\0\0\0\0\0", b"HTTP/1.0 204 -\r\n\r\n"];
+        let mut heard = String::new();
+        for replies in [refusal, success] {
+            let (mut stream, mut asked) = (listener.accept().unwrap().0, [0; 4096]);
+            for reply in replies {
+                let size = io::Read::read(&mut stream, &mut asked).unwrap();
+                heard += &String::from_utf8_lossy(&asked[..size]);
+                stream.write_all(reply).unwrap();
+            }
+        }
+        heard
+    });
+    assert_eq!(Curl::Through(proxy).get("http://[::1]:1/v1", &mut io::sink()).unwrap().status, 204);
+    assert!(heard.join().unwrap().contains("\x03\x03::1\0\x01GET /v1 HTTP/1.1\r\nHost: [::1]:1\r\n"));
+}
+
+#[test]
 fn a_named_proxy_gets_even_the_requests_for_loopback() {
     let target = mirror(|_, _| Ok(()));
     let expected = format!("GET {target}/v1/");

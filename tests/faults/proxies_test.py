@@ -62,6 +62,31 @@ class ProxiesTest(MirrorsTest):
         self.shown("--from", "http://mirror.test")
         self.assertTrue(queries)
 
+    def test_a_mirror_sees_the_same_request_when_its_ipv6_address_goes_as_a_name(self):
+        server, asked = socket.create_server(("127.0.0.1", 9050)), []
+
+        def answer():
+            """As a Tor with SafeSocks, which is also the mirror."""
+            while True:
+                with server.accept()[0] as link:
+                    link.recv(512)
+                    link.sendall(b"\5\0")
+                    is_name = (target := link.recv(512))[3] == 3
+                    link.sendall(b"\5" + (b"\0" if is_name else b"\2") + b"\0\1" + bytes(6))
+                    if is_name:
+                        asked.append((target[5:], head := link.recv(4096).decode()))
+                        body = self.file(head.split()[1].replace("latest", str(self.last)))
+                        link.sendall(b"HTTP/1.0 200 -\r\n\r\n" + body)
+
+        threading.Thread(target=answer, daemon=True).start()
+        proxy = {"all_proxy": "socks5h://127.0.0.1:9050", "no_proxy": "invalid"}
+        for source in ("mirror.test:7001", "[2001:db8::9]:7001"):
+            self.assertEqual(self.shown("--no-state", "--from", source, **proxy), self.last)
+        target, head = asked[0]
+        self.assertIn(
+            (target.replace(b"mirror.test", b"2001:db8::9"), head.replace("mirror.test", "[2001:db8::9]")), asked
+        )
+
     def test_no_redirect_takes_such_a_name_to_the_resolver(self):
         queries, asked = self.resolver(), []
         self.proxy()

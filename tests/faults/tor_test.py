@@ -14,7 +14,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from known_bugs import known_bug, promise
+from known_bugs import promise
 from mirrors import DAY_S, MirrorsTest
 from network import PROGRAM, attempt, need, run, until
 from private_tor import OR_PORT, PrivateTor, TorClient
@@ -229,16 +229,50 @@ class TorTest(MirrorsTest):
         tor.reach(self.onion_of("exits"), self.port, "")
         self.assertFalse(any(tor.reaches(host, self.port, "", 3) for host in ("127.0.0.1", "pinned.example")))
 
-    @known_bug("a-controller-opens-a-stopped-followers-exits")
     def test_exits_stay_closed_after_a_stop_though_a_controller_sets_its_own_exclusion(self):
+        self.start_network(3)
+        port = self.enterContext(socket.create_server(("", 0), backlog=100)).getsockname()[1]
+        users = f"ExcludeNodes {'B' * 40}\nVirtualAddrNetworkIPv4 10.192.0.0/10\n"
+        pinned = "MapAddress pinned.example 127.0.0.1.r5.exit\n"
+        behind = ["--proxy", f"localhost:{self.network.next_port}"]
+        tors = {
+            name: self.followed_tor(name, *options, settings=users + settings)
+            for name, options, settings in (
+                ("behind", behind, self.service("behind")),
+                ("pinned", [], pinned),
+                ("full", [], "UseMicrodescriptors 0\n"),
+            )
+        }
+
+        def stop_and_try(name):
+            tor, follower = tors[name]
+            tor.reach("127.0.0.1", port, "")
+            follower.terminate()
+            follower.wait()
+            self.assertTrue(excludes_every_exit(tor))
+            self.assertIn("250 OK\n250 OK", tor.ask(f"SETCONF ExcludeExitNodes={'A' * 40}"))
+            for user, host in enumerate(("127.0.0.1", "pinned.example", self.addresses[1])):
+                self.assertFalse(tor.reaches(host, port, str(user), 5), f"{name} reached {host} with no list")
+
+        side_by_side(stop_and_try, tors)
+        tor, _ = tors["pinned"]
+        tor.ask("RESETCONF ExcludeExitNodes")
+        self.assertFalse(tor.reaches("127.0.0.1", port, "", 3))
+        self.assertEqual(tors["behind"][0].option("__LeaveStreamsUnattached"), "0", "it would hold onion streams too")
+        self.follow("pinned", f"127.0.0.1:{tor.socks_port + 1}")
+        self.assertEqual(self.await_list(tor), set(self.network.address_of))
+        self.assertEqual(tor.option("ExcludeNodes"), "B" * 40)
+        tor.reach("pinned.example", port, "")
+
+    def test_an_accept_that_comes_with_a_reload_closes_the_hop(self):
         self.start_network(1)
-        tor, follower = self.followed_tor("exits")
-        tor.reach("127.0.0.1", self.port, "")
-        follower.terminate()
-        follower.wait()
-        self.assertTrue(excludes_every_exit(tor))
-        self.assertIn("250 OK\n250 OK", tor.ask(f"SETCONF ExcludeExitNodes={'A' * 40}"))
-        promise(not until(lambda: tor.reaches("127.0.0.1", self.port), 300), "a stream left with no list")
+        tor, _ = self.followed_tor("exits")
+        self.await_list(tor)
+        torrc = tor.folder.with_suffix(".torrc")
+        torrc.write_text(f"ExcludeExitNodes accept 127.0.0.0/8\n{torrc.read_text()}")
+        tor.ask("SIGNAL RELOAD")
+        self.await_words("exits", "an `accept` in its ExcludeExitNodes")
+        self.assertEqual(tor.option("__LeaveStreamsUnattached"), "1")
 
     def test_a_fragment_closes_exits_whatever_becomes_of_its_exclusion_and_an_onion_service_starts(self):
         self.start_network(3)
@@ -322,7 +356,6 @@ class TorTest(MirrorsTest):
         through_tor = ["--proxy", f"socks5h://127.0.0.1:{tor.socks_port}"]
         need(lambda: self.audit(*self.command("--from", self.honest, *through_tor)).returncode == 0, "a single run")
 
-    @known_bug("safesocks-refuses-an-ipv6-mirror")
     def test_a_tor_with_safesocks_takes_a_stream_to_either_kind_of_address(self):
         self.start_network(1)
         tor = self.network.client("safe", "SafeSocks 1\n__LeaveStreamsUnattached 1\n")  # So it needs no exit.

@@ -82,6 +82,12 @@ std::string unused_onion() {
   return name;
 }
 
+// With full descriptors, a relay is the exit for its own address. Empty unless a line gives Tor those.
+std::string_view line_for_full_descriptors(TorControl& tor) {
+  if (tor.option("UseMicrodescriptors") == "0") return "UseMicrodescriptors 0";
+  return tor.option("FetchUselessDescriptors") == "1" ? "FetchUselessDescriptors 1" : "";
+}
+
 // For a stream that has a particular exit, Tor adds that to an unused circuit, whose last hop so becomes a middle. No
 // option stops that, and a follower that hangs could not.
 void check_names_no_exit(TorControl& tor) {
@@ -90,9 +96,7 @@ void check_names_no_exit(TorControl& tor) {
   };
   if (boost::icontains(tor.option("MapAddress") + ",", ".exit,")) refuse("MapAddress ... .exit");
   if (!tor.option("TrackHostExits").empty()) refuse("TrackHostExits");
-  // With full descriptors, a relay is the exit for its own address.
-  if (tor.option("UseMicrodescriptors") == "0") refuse("UseMicrodescriptors 0");
-  if (tor.option("FetchUselessDescriptors") == "1") refuse("FetchUselessDescriptors 1");
+  if (const std::string_view line = line_for_full_descriptors(tor); !line.empty()) refuse(line);
 }
 
 }  // namespace
@@ -200,14 +204,30 @@ void OwnedTor::let_go() {
     if (std::exchange(is_owned_, false)) {
       set_hop(closed_);
       close_unlisted_circuits();
+      if (hop_ == Hop::kExit && !closed_.empty()) close_exits_twice();
       tor_->order("DROPOWNERSHIP");
     }
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): Tor is gone, or exits at the next line.
   }
   tor_.reset();
   first_circuit_.clear();
+  own_streams_.clear();  // The next Tor numbers its streams anew.
   if (view_) ++changes_;
   view_.reset();
+}
+
+// No follower will put ExcludeExitNodes back if a controller replaces it. Where decoys would not do, Tor holds every
+// stream, as it does after a reload. A relay has full descriptors too.
+void OwnedTor::close_exits_twice() {
+  const bool may_take_any = !view_ || !line_for_full_descriptors(*tor_).empty() || tor_->info("fingerprint");
+  const client::DecoyExits decoys =
+      may_take_any ? client::DecoyExits{}
+                   : client::decoy_exits(view_->consensus, tor_->info("address-mappings/all").value_or(""));
+  if (decoys.names.empty()) return set({{kHoldsStreams, "1"}});
+  const auto [option, nobody] = client::tor_settings(hop_).back();
+  set_hop({{client::kExcludedRouters, decoys.barred},
+           {option, fmt::format("{},{},{}", nobody, decoys.names, options_.mark())}});
+  if (!own_user_.empty()) set({{kHoldsStreams, "0"}});
 }
 
 void OwnedTor::look() {
@@ -221,6 +241,7 @@ void OwnedTor::enforce() {
     closed_.clear();  // The hop is no longer this follower's to close.
     throw Error("it has since read another fragment for that hop");
   }
+  if (hop_ == Hop::kExit) check_exit_exclusions(*tor_);
   if (hop_ == Hop::kMiddle) check_names_no_exit(*tor_);
   if (!has_list()) list_ = {};
   const bool is_open = !list_.routers.empty();
@@ -232,6 +253,10 @@ void OwnedTor::enforce() {
   }
   const bool is_new = present != settings.back().second;
   if (is_open || is_behind) settings.push_back(kSpoilerOfSavedFiles);  // It stays, since other followers may need it.
+  if (hop_ == Hop::kExit) {                                            // A follower that stopped may have left decoys.
+    const std::string barred = tor_->option(client::kExcludedRouters);
+    if (barred != client::users_exit_exclusions(barred)) settings.emplace_back(client::kExcludedRouters, "");
+  }
   // The fragment holds every stream, in case something has replaced its exclusion. This puts that back.
   if (hop_ == Hop::kExit) settings.emplace_back(kHoldsStreams, is_behind ? "1" : "0");
   if (hop_ == Hop::kEntry && view_ && !view_->limits.dials_ipv6) settings.emplace_back("ClientUseIPv6", "0");
@@ -269,7 +294,7 @@ void OwnedTor::set(const client::TorSettings& settings) {
 // The user's own exclusions stay, and come first.
 void OwnedTor::set_hop(client::TorSettings settings) {
   for (auto& [option, value] : settings) {
-    if (option != client::kExcludedExits) continue;
+    if (option != client::kExcludedExits && option != client::kExcludedRouters) continue;
     const std::string users = client::users_exit_exclusions(tor_->option(option));
     value = fmt::format("{}{}{}", users, users.empty() || value.empty() ? "" : ",", value);
   }

@@ -43,6 +43,7 @@ class OwnedTor {
   void take_over();
   [[noreturn]] void undo_saving();
   void let_go();
+  void close_exits_twice();
   void look();
   void enforce();
   void make_tor_look_again();

@@ -31,8 +31,11 @@ std::vector<std::string> countries_in_tors_map(TorControl& tor, const std::vecto
 TorLimits::TorLimits(TorControl& tor, client::Hop hop)
     : dials_ipv6(tor.option("ClientUseIPv4") == "0" || tor.option("ClientPreferIPv6ORPort") == "1" ||
                  tor.option("ClientPreferIPv6DirPort") == "1"),
-      excluded(tor.option("ExcludeNodes")) {
-  if (hop == client::Hop::kExit) excluded_exits = client::users_exit_exclusions(tor.option(client::kExcludedExits));
+      excluded(tor.option(client::kExcludedRouters)) {
+  if (hop == client::Hop::kExit) {
+    excluded = client::users_exit_exclusions(excluded);
+    excluded_exits = client::users_exit_exclusions(tor.option(client::kExcludedExits));
+  }
   if (hop != client::Hop::kEntry) return;
   reachable = tor.option("ReachableORAddresses");  // FascistFirewall sets this too.
   if (reachable.empty()) reachable = tor.option("ReachableAddresses");
@@ -54,7 +57,7 @@ std::optional<TorView> TorView::of(TorControl& tor, client::Hop hop) {
       throw Error("in its {}, {}", option, cause.what());
     }
   };
-  note("ExcludeNodes", [&] { return named_in(view.limits.excluded); });
+  note(client::kExcludedRouters, [&] { return named_in(view.limits.excluded); });
   note(client::kExcludedExits, [&] { return named_in(view.limits.excluded_exits); });
   note("ReachableAddresses",
        [&] { return client::routers_out_of_reach(view.limits.reachable, view.consensus, view.limits.dials_ipv6); });

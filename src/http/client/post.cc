@@ -14,17 +14,14 @@ constexpr std::size_t kLargestReplyToPostBytes = 16 << 20;  // A webhook may sen
 
 void post_json(const Egress& egress, const Url& url, const std::string& body, const std::string& key,
                Seconds patience) {
-  const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
-      curl_slist_append(curl_slist_append(nullptr, "Content-Type: application/json"),
-                        ("Idempotency-Key: " + key).c_str()),
-      curl_slist_free_all);
   HttpTransfer transfer(egress, patience);
   CURL* curl = transfer.prepare(url, url.with_secret().ends_with('/') ? "/" : "",
                                 HttpTransfer::Clock::now() + patience + Seconds{body.size() / kSlowestBytesASecond},
                                 kLargestReplyToPostBytes);
   curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 0L);  // It would go on as a GET, and that success would lose the body.
   curl_easy_setopt(curl, CURLOPT_USERAGENT, "driftway-audit");
-  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
+  transfer.add_header("Content-Type: application/json");
+  transfer.add_header("Idempotency-Key: " + key);
   curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
   const CURLcode result = transfer.perform();
   if (result != CURLE_OK) throw Error("{}", transfer.failure(result));

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kLargestHeadersBytes = 64 << 10;  // With trailers, and over all redirects.
 constexpr std::size_t kLongestCauseBytes = 200;
+constexpr const char* kStandInHost = "ipv6.invalid";
 
 std::optional<std::string_view> socks_reply(long error) {
   switch (error) {
@@ -87,6 +88,9 @@ CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_
   pace_ = {Clock::now(), deadline, patience_};
   CURL* curl = curl_.get();
   curl_easy_setopt(curl, CURLOPT_URL, url_.with_secret().c_str());
+  curl_easy_setopt(curl, CURLOPT_CONNECT_TO, nullptr);
+  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, nullptr);
+  headers_.reset();
   way_ = egress_.way_to(url_);
   // Even if they are empty, or libcurl would read the environment by rules of its own.
   curl_easy_setopt(curl, CURLOPT_PROXY, way_.proxy.url.c_str());
@@ -94,6 +98,11 @@ CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_
   curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, root.contains("://") && way_.may_redirect ? 1L : 0L);
   curl_easy_setopt(curl, CURLOPT_RESOLVER_START_FUNCTION, way_.is_surely_proxied() ? nullptr : refuse_onion);
   return curl;
+}
+
+void HttpTransfer::add_header(const std::string& line) {
+  headers_.reset(curl_slist_append(headers_.release(), line.c_str()));
+  curl_easy_setopt(curl_.get(), CURLOPT_HTTPHEADER, headers_.get());
 }
 
 // libcurl sends an address to SOCKS5 as a number, which Tor's SafeSocks takes for a sign of a DNS leak. It sends one to
@@ -104,11 +113,25 @@ bool HttpTransfer::turns_to_other_socks() {
   const std::string& proxy = way_.proxy.url;
   const bool wants_four = proxy.starts_with("socks5") && is_ipv4 && proxy_error() == CURLPX_REPLY_NOT_ALLOWED;
   const bool wants_five = proxy.starts_with("socks4") && !is_ipv4 && proxy_error() == CURLPX_REQUEST_FAILED;
-  if ((!wants_four && !wants_five) || first_proxy_error_) return false;
+  const bool wants_name = host.contains(':') && scheme_of(url_.with_secret()) == "http" &&
+                          (wants_five || (proxy.starts_with("socks5") && proxy_error() == CURLPX_REPLY_NOT_ALLOWED));
+  if ((!wants_four && !wants_five && !wants_name) || first_proxy_error_) return false;
   first_proxy_error_ = proxy_error();
   const std::string other = (wants_four ? "socks4a" : "socks5h") + proxy.substr(proxy.find("://"));
   curl_easy_setopt(curl_.get(), CURLOPT_PROXY, other.c_str());
+  if (wants_name) send_ipv6_as_name(host);
   return true;
+}
+
+// libcurl does so if the URL has a name, and is only connected to the address. The server gets the same request. This
+// is not for https, whose certificate would have to be that name's.
+void HttpTransfer::send_ipv6_as_name(const std::string& host) {
+  const std::string port = port_of(url_.with_secret());
+  curl_easy_setopt(curl_.get(), CURLOPT_URL, with_host(url_.with_secret(), kStandInHost).c_str());
+  curl_easy_setopt(curl_.get(), CURLOPT_NOPROXY, "");  // It might exempt that name.
+  connect_to_.reset(curl_slist_append(nullptr, fmt::format("{}::{}:", kStandInHost, host).c_str()));
+  curl_easy_setopt(curl_.get(), CURLOPT_CONNECT_TO, connect_to_.get());
+  add_header(fmt::format("Host: {}{}", host, port == "80" ? "" : ":" + port));
 }
 
 long HttpTransfer::proxy_error() const {
@@ -240,7 +263,10 @@ std::string HttpTransfer::text_about(CURLINFO what) const {
   return text == nullptr ? "" : text;
 }
 
-std::string HttpTransfer::answering_host() const { return host_of(text_about(CURLINFO_EFFECTIVE_URL)); }
+std::string HttpTransfer::answering_host() const {
+  const std::string host = host_of(text_about(CURLINFO_EFFECTIVE_URL));
+  return host == kStandInHost ? host_of(url_.with_secret()) : host;
+}
 
 // libcurl does not say whether no_proxy exempted the host, but the port that it dialled does.
 std::string HttpTransfer::answering_address() const {

@@ -29,10 +29,11 @@ class HttpTransfer {
   // certificate keeps a server from steering the caller to a private host, and only from a `base` that is a URL, and
   // not reached around a proxy. `largest_bytes` bounds the body once it is unzipped.
   CURL* prepare(const Url& base, std::string_view path, Clock::time_point deadline, std::size_t largest_bytes);
+  void add_header(const std::string& line);  // To the prepared request.
 
   // Whether the request that has just ended is to be run again as it is. Some HTTP proxies, such as Tor's, take only
   // CONNECT, and others allow that only for HTTPS. So it is tried once the proxy has turned a plain request away.
-  // Likewise, an address that a SOCKS proxy refuses is tried in the protocol's other version.
+  // Likewise, an address that a SOCKS proxy refuses is tried as a name.
   bool turns_to_tunnel(CURLcode result);
   CURLcode perform();  // Runs the prepared request on this thread.
 
@@ -54,11 +55,14 @@ class HttpTransfer {
   std::string& body() { return body_; }
 
  private:
+  using List = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
   static int is_overdue(void* self, curl_off_t expected, curl_off_t received, curl_off_t, curl_off_t);
   template <void (HttpTransfer::*Take)(std::string_view)>
   static std::size_t take(char* bytes, std::size_t one, std::size_t size, void* self);
   static int refuse_onion(void* resolver, void* reserved, void* self);
   bool turns_to_other_socks();
+  void send_ipv6_as_name(const std::string& host);
   long proxy_error() const;
   void take_header(std::string_view line);
   void take_body(std::string_view bytes);
@@ -77,6 +81,8 @@ class HttpTransfer {
   std::optional<long> zipped_hop_;  // The last response that named gzip, by the number of redirects before it.
   std::exception_ptr refusal_;      // Why a callback ended the transfer.
   DownloadPace pace_;
+  List headers_{nullptr, curl_slist_free_all};
+  List connect_to_{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
 };
 

@@ -48,6 +48,15 @@ std::string host_of(const std::string& url) {
 
 std::string port_of(const std::string& url) { return part_of(url, CURLUPART_PORT); }
 
+std::string with_host(const std::string& url, const char* host) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* changed = nullptr;
+  curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), CURLU_GUESS_SCHEME);
+  curl_url_set(parsed.get(), CURLUPART_HOST, host, 0);
+  require(curl_url_get(parsed.get(), CURLUPART_URL, &changed, 0) == CURLUE_OK, "the address is malformed");
+  return CurlText(changed, curl_free).get();
+}
+
 bool has_path(const std::string& url) { return part_of(url, CURLUPART_PATH).size() > 1; }
 
 bool names_onion(const std::string& url) { return host_of(url).ends_with(".onion"); }

@@ -15,6 +15,7 @@ std::string host_of(const std::string& url);
 std::string port_of(const std::string& url);  // Its scheme's, if it names none.
 bool names_loopback(const std::string& url);
 
+std::string with_host(const std::string& url, const char* host);  // Of a URL that is well formed.
 bool has_path(const std::string& url);
 bool names_onion(const std::string& url);
 
