@@ -38,4 +38,4 @@ A span delta of 34 KB took 2.8 s to decode, and is now refused after 0.9 s. An h
 ## What is left
 
 - **A directory's rows cannot be checked before all have come,** since the signed line has their hash and not their size. Hashing them as they stream would not help either, because blank lines are not signed, and a server can add any number. So the size is bounded by the edition in use. That holds only while it is fresh, or a network that had really grown would be shut out for good.
-- **A client's downloads are bounded by the largest network, and not by its own.** No statement has a table's size, and a roster may grow without bound while a client is away. The worst file is copied three times on its way to the decoder, and takes about 280 MB.
+- **A client's downloads are bounded by the largest network, and not by its own.** No statement has a table's size, and a roster may grow without bound while a client is away. The worst file is copied three times on its way to the decoder, and takes about 280 MB. A refresh's files [have one budget](bugs/a-mirrors-files-add-up.md) together.

@@ -35,9 +35,10 @@ std::optional<Bundle> Bundle::load(const Archive& archive, Epoch epoch, std::opt
   return pack(std::move(seal), *table, base_epoch ? load_table(archive, *base_epoch) : std::nullopt);
 }
 
-Bytes Bundle::unpack(ByteView base_table) const {
-  return bytes_with_hash(apply_delta(base ? decode<Verdict>(base_table) : Verdict{}, unpacked(packed)),
-                         seal.statement.table);
+Bytes Bundle::unpack(ByteView base_table) && {
+  Bytes delta = unpacked(std::exchange(packed, {}));
+  const Verdict table = apply_delta(base ? decode<Verdict>(base_table) : Verdict{}, std::exchange(delta, {}));
+  return bytes_with_hash(table, seal.statement.table);
 }
 
 }  // namespace driftway::client

@@ -22,7 +22,8 @@ struct Bundle {
 
   // The table's canonical bytes. Throws Invalid unless they are those that the statement names. It does not check the
   // seal.
-  Bytes unpack(ByteView base_table) const;
+  Bytes unpack(ByteView base_table) &&;  // It lets go of each form of the table once it has the next.
+  Bytes unpack(ByteView base_table) const& { return Bundle(*this).unpack(base_table); }
 };
 
 }  // namespace driftway::client

@@ -91,9 +91,13 @@ class Client {
   std::shared_ptr<const Snapshot> snapshot_of(Verdict table) const;  // Its own, with or without diagnostics.
   // Downloads the verdict that the table was made from, with its diagnostics. Throws Error unless the source has it.
   Verdict full_verdict(const Source& source) const;
+  // For its downloads, beyond any client's room. Restarts' proofs grow with the network, as the table held shows it.
+  std::size_t further_room_bytes() const { return memory_.held ? kTablesOfRoom * memory_.held->table.size() : 0; }
   const Statement* statement() const { return memory_.held ? &memory_.held->statement : nullptr; }
 
  private:
+  static constexpr std::size_t kTablesOfRoom = 8;
+
   struct Held {
     Statement statement;
     Bytes table;

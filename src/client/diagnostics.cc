@@ -22,6 +22,7 @@ Verdict download_diagnostics(const Client& client, std::span<const std::string> 
   std::optional<Verdict> verdict;
   const Errand errand{.run = [&](const Source& source) { verdict = client.full_verdict(source); },
                       .waits = kWaitsForFullVerdict,
+                      .further_bytes = client.further_room_bytes(),
                       .takes_held = true,
                       .deadline = transport.deadline()};
   const std::vector<Problem> problems = ask_in_turn(sources, transport, errand);

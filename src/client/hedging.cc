@@ -49,6 +49,7 @@ class Errands::Hedging {
   }
 
   std::optional<SteadyTime> next() {
+    note_kept_files();
     let_download_end();
     if (is_done_ || has_given_up_ || (queue_.empty() && attempts_.empty()) || is_out_of_time()) return std::nullopt;
     until_ = std::min(deadline(), !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
@@ -282,7 +283,8 @@ class Errands::Hedging {
     try {
       attempt.run(downloaded);
     } catch (const FileNeeded& needed) {
-      if (crowds_out_others(attempt.bytes, bytes_kept())) return pass_over(source, kTooLargeForMemory);
+      note_kept_files();
+      if (!transport_.room.has_space(source, 0, 0, 0)) return pass_over(source, kTooLargeForMemory);
       if (is_behind_another(source)) return set_aside(source);
       attempt.awaited = needed.path;
       return transport_.start(source, name_of(source), is_held(source) ? held_path(needed.path) : needed.path);
@@ -304,12 +306,11 @@ class Errands::Hedging {
         transport_.give_back(std::min<Milliseconds>(used, Seconds{useless.bytes_received / kUselessBytesASecond}));
   }
 
-  std::size_t bytes_kept() const {
-    std::size_t bytes = 0;
+  void note_kept_files() {
+    transport_.room = {.further_bytes = errand_.further_bytes};
     for (const auto* attempts : {&attempts_, &set_aside_}) {
-      for (const auto& [source, attempt] : *attempts) bytes += attempt.bytes;
+      for (const auto& [source, attempt] : *attempts) transport_.room.kept_bytes[source] = attempt.bytes;
     }
-    return bytes;
   }
 
   // Whether its first file has just come, and another source is already sending its second.

@@ -21,7 +21,8 @@ struct Errand {
   // Returns once it is done, or throws Error to pass over the source. It is run again from the start after each
   // download, and must let through whatever else than Error the source throws. Each try of a source has its own copy.
   std::function<void(const Source&)> run;
-  int waits = 1;  // How many of the transport's usual waits its first file may take.
+  int waits = 1;                  // How many of the transport's usual waits its first file may take.
+  std::size_t further_bytes = 0;  // As in FileRoom.
   // After a restart in a stall no mirror can tell which verdict is the latest, but each serves the one that it holds.
   // With this, a source that may be such a one gets a second turn, with its `held` files in place of `latest`.
   bool takes_held = false;

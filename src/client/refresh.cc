@@ -27,6 +27,7 @@ class Search {
                   ask(source, *plan);
                 },
             .waits = waits_for_file(),
+            .further_bytes = client_.further_room_bytes(),
             .takes_held = true,
             .expects_stall = is_brief,
             .deadline = transport_.deadline(),

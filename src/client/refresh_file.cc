@@ -15,9 +15,11 @@ void AggregateHandover::check(const NetworkId& network, const CommitteeKeys& out
   seal.check(network, outgoing);
 }
 
-Bytes RefreshFile::unpack(ByteView base_table) const {
-  return bytes_with_hash(apply_span_delta(oldest_base ? decode<Verdict>(base_table) : Verdict{}, unpacked(packed)),
-                         seal.statement.table);
+Bytes RefreshFile::unpack(ByteView base_table) && {
+  Bytes delta = unpacked(std::exchange(packed, {}));
+  const Verdict table =
+      apply_span_delta(oldest_base ? decode<Verdict>(base_table) : Verdict{}, std::exchange(delta, {}));
+  return bytes_with_hash(table, seal.statement.table);
 }
 
 }  // namespace driftway::client

@@ -34,7 +34,8 @@ struct RefreshFile {
   Bytes packed;                      // One zstd frame of a span delta (span_delta.h).
   std::vector<AggregateHandover> handovers;
 
-  Bytes unpack(ByteView base_table) const;  // As Bundle's.
+  Bytes unpack(ByteView base_table) &&;
+  Bytes unpack(ByteView base_table) const& { return RefreshFile(*this).unpack(base_table); }  // As Bundle's.
 };
 
 }  // namespace driftway::client

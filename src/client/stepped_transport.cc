@@ -126,8 +126,12 @@ void SteppedTransport::note_progress(std::uint32_t number, std::size_t received_
   download->stated_bytes = stated_bytes;
   if (received_bytes > download->most_bytes) return break_off(*download, "it is longer than any file of its kind");
   std::size_t of_all = 0;
-  for (const auto& [id, each] : downloads_) of_all += each.reply && !each.reply->file ? 0 : each.received_bytes;
-  if (crowds_out_others(received_bytes, of_all)) break_off(*download, kTooLargeForMemory);
+  std::size_t own_id = 0;
+  for (const auto& [id, each] : downloads_) {
+    of_all += each.reply && !each.reply->file ? 0 : each.received_bytes;
+    if (&each == download) own_id = id;
+  }
+  if (!room.has_space(own_id, download->most_bytes, received_bytes, of_all)) break_off(*download, kTooLargeForMemory);
 }
 
 // Whatever the server says is quoted, since it may go to a terminal.

@@ -70,6 +70,8 @@ Verdict apply_delta(const Verdict& base, ByteView delta) {
           "the delta names a row that does not exist");
   const std::vector<Finding> old_findings = encoded(base.findings);
   const std::vector<std::uint32_t> old_rows = kept.members();
+  table.relays.reserve(rows);
+  table.findings.reserve(rows);
   for (std::uint32_t row = 0, taken = 0; row < rows; ++row) {
     table.relays.push_back(added.has(row) ? reader.get<Audited>() : base.relays[old_rows[taken]]);
     table.findings.push_back(added.has(row) ? Finding{} : old_findings[old_rows[taken++]]);

@@ -7,21 +7,14 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "client/file_room.h"
 #include "http/client/bounds.h"
 #include "http/client/client.h"
 
 namespace driftway::client {
 
-inline constexpr const char* kTooLargeForMemory = "its answer takes more memory than there is";
 inline constexpr int kStallsARefresh = 12;  // Four minutes by default: a new client's files at 32 kbit/s.
 inline constexpr int kMostStallsGivenBack = 4 * kStallsARefresh;
-
-// Sources that are asked together share the room of one largest file. But none can deny another an ordinary one.
-inline bool crowds_out_others(std::size_t its_bytes, std::size_t bytes_of_all) {
-  constexpr std::size_t kOwnBytes = 10 << 20;
-  constexpr std::size_t kSharedBytes = 64 << 20;
-  return its_bytes > kOwnBytes && bytes_of_all > std::max(kSharedBytes, its_bytes + kOwnBytes);
-}
 
 // Who sent a file, which after a redirect is not who was asked. Each is empty if the transport cannot tell.
 struct Sender {
@@ -79,6 +72,8 @@ class Transport {
     extend_deadline(more);
     return more;
   }
+
+  FileRoom room;  // The errand that runs keeps it up to date. A download that does not fit there must be broken off.
 
  private:
   std::optional<SteadyTime> deadline_;

@@ -58,6 +58,7 @@ RefreshFile Client::Visit::download(const Step& step) const {
 Client::Held Client::Visit::take(RefreshFile file, const Step& asked) {
   const auto applies = [&] { return !file.oldest_base || (held_ != nullptr && *file.oldest_base <= held_->epoch); };
   const auto replace_by = [&](const Step& step) {
+    file = {};
     file = download(step);
     check_is_news(file.seal.statement);
   };
@@ -77,7 +78,8 @@ Client::Held Client::Visit::take(RefreshFile file, const Step& asked) {
     check(file);
     require(applies(), "its whole table refers to another");
   }
-  return {file.seal.statement, file.unpack(table_)};
+  const Statement sealed = file.seal.statement;
+  return {sealed, std::move(file).unpack(table_)};
 }
 
 // From a mirror that has no refresh files.
@@ -89,10 +91,12 @@ std::optional<Client::Held> Client::Visit::take_bundle() {
   if (lacks_base) {
     const Statement announced = bundle.seal.statement;
     proven_(announced);
+    bundle = {};
     bundle = bundle_at(source_, "/v1/epochs/latest/bundle");
     if (bundle.seal.statement != announced) check(bundle, false);
   }
-  return Held{bundle.seal.statement, bundle.unpack(table_)};
+  const Statement sealed = bundle.seal.statement;
+  return Held{sealed, std::move(bundle).unpack(table_)};
 }
 
 void Client::Visit::check_is_news(const Statement& offered) const {

@@ -6,12 +6,13 @@ import unittest
 
 from bad_mirrors_test import MOST_MEMORY_KB
 from budgets_test import count
-from known_bugs import known_bug, promise
+from known_bugs import promise
 from mirrors import MirrorsTest
 from network import PROGRAM, attempt, run
 
 ROWS = 250_000
-LARGEST = 60 << 20
+LARGEST, BESIDE_LARGEST = 60 << 20, 10 << 20
+MOST_FOR_ROWS_KB = 380_000  # Only their hash shows that they are false, so all must be built.
 ZSTD = b"\x28\xb5\x2f\xfd"
 
 
@@ -32,27 +33,38 @@ def false_delta():
 
 
 class FalseDeltaTest(MirrorsTest):
-    @known_bug("a-mirrors-files-add-up")
     def test_costs_a_client_no_more_than_any_one_false_file(self):
         fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--state", self.folder / "state", "--all", "--from"]
         run(*fetch, self.mirror(self.last - 1), env=self.environment)
         true = self.file(f"/v1/epochs/{self.last}/bundle")
         at = true.index(ZSTD)
         seal, packed = true[: at - len(count(len(true) - at)) - 1], uncompressed_frame(false_delta())
-        files = {
-            "/refresh/": bytes(LARGEST - 100),
-            "/update": seal + b"\x01" + bytes(32) + count(len(packed)) + packed,
-            "/bundle": seal + b"\x00" + count(len(packed)) + packed,
-        }
-        zipped = {path: gzip.compress(body, 1) for path, body in files.items()}
 
-        def lie(exchange):
-            found = next((body for path, body in zipped.items() if path in exchange.path), None)
-            return found and not exchange.reply(found, "Content-Encoding: gzip")
+        def zipped(base, frame):
+            return gzip.compress(seal + base + count(len(frame)) + frame, 1)
 
-        peak = self.folder / "peak"
-        attempt("time", "-q", "-f", "%M", "-o", peak, *fetch, self.mirror(self.last, lie), env=self.environment)
-        promise(int(peak.read_text()) < MOST_MEMORY_KB, f"it took {int(peak.read_text())} KB")
+        unknown, whole = b"\x01" + bytes(32), zipped(b"\x00", packed)
+        junk, junk_that_fits = (gzip.compress(bytes(size - 100), 1) for size in (LARGEST, BESIDE_LARGEST))
+
+        def liar(refresh, update):
+            def lie(exchange):
+                files = {"/refresh/": refresh, "/update": update, "/bundle": whole}
+                found = next((body for path, body in files.items() if path in exchange.path), None)
+                return found and not exchange.reply(found, "Content-Encoding: gzip")
+
+            return self.mirror(self.last, lie)
+
+        greedy, thrifty = liar(junk, zipped(unknown, packed)), liar(junk_that_fits, zipped(unknown, b""))
+        for name, sources, cause, most_kb in (
+            ("three largest files", [greedy], "takes more memory", MOST_MEMORY_KB),
+            ("all that fits", [thrifty], "bytes follow the end", MOST_FOR_ROWS_KB),
+            ("one liar after another", [thrifty, greedy, thrifty], "passed over", MOST_FOR_ROWS_KB),
+        ):
+            peak = self.folder / "peak"
+            done = attempt("time", "-q", "-f", "%M", "-o", peak, *fetch, *sources, env=self.environment)
+            print(name, peak.read_text(), done.stderr)
+            promise(int(peak.read_text()) < most_kb, f"{name} took {int(peak.read_text())} KB")
+            self.assertIn(cause, done.stderr)
 
 
 if __name__ == "__main__":

@@ -94,13 +94,14 @@ class HttpTransport : public client::Transport {
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
     HttpTransfer& transfer = transfers_.try_emplace(id, egress_, patience_).first->second;
-    transfer.check_growth_by([this](std::size_t bytes) {
+    const std::size_t largest_bytes = client::largest_bytes_of(path);
+    transfer.check_growth_by([this, id, largest_bytes](std::size_t bytes) {
       std::size_t of_all = 0;
       for (auto& [other, running] : transfers_) of_all += running.body().size();
-      if (client::crowds_out_others(bytes, of_all)) throw Error("{}", client::kTooLargeForMemory);
+      if (!room.has_space(id, largest_bytes, bytes, of_all)) throw Error("{}", client::kTooLargeForMemory);
     });
     const auto deadline = HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload;
-    curl_multi_add_handle(multi_.get(), transfer.prepare(source, path, deadline, client::largest_bytes_of(path)));
+    curl_multi_add_handle(multi_.get(), transfer.prepare(source, path, deadline, largest_bytes));
   }
 
   void cancel(std::size_t id) override {
