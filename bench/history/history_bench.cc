@@ -77,6 +77,7 @@ void route(benchmark::State& state, std::string target) {
   }
 }
 BENCHMARK_CAPTURE(route, relays_month, "/v1/history/relay.json?relay=")->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(route, unions_month, "/v1/history/epochs.json?country=@eu")->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(route, countrys_month, "/v1/history/epochs.json?country=US")->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(route, hours_changes, "/v1/history/changes.json")->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(route, months_changes, "/v1/history/changes.json?from=294")->Unit(benchmark::kMillisecond);

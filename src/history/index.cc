@@ -98,23 +98,6 @@ std::uint32_t tallies_slot(Country country) {
   return kFirstTalliesSlot + (static_cast<std::uint8_t>(first) << 8U) + static_cast<std::uint8_t>(second);
 }
 
-// The tallies of those who claim a territory's state, at a point in the territory, are under its code in lower case.
-Country claimed_as_its_state(Country territory) {
-  for (char& letter : territory.code) letter += 'a' - 'A';
-  return territory;
-}
-
-const std::multimap<Country, Country>& territories_by_state() {
-  static const auto territories = [] {
-    std::multimap<Country, Country> found;
-    for (const Country place : all_countries()) {
-      if (state_of(place) != place) found.emplace(state_of(place), place);
-    }
-    return found;
-  }();
-  return territories;
-}
-
 template <typename List>
 List filed(const Archive& store, Epoch epoch, std::uint32_t slot) {
   const std::optional<Bytes> bytes = store.get({.epoch = epoch, .slot = slot});
@@ -128,6 +111,33 @@ Write filing(Epoch epoch, std::uint32_t slot, const auto& list) {
 void count_in(Tally& tally, const Mark& mark) {
   ++(mark.is_verified() ? tally.verified : mark.status == Status::kRejected ? tally.rejected : tally.unverified);
   if (mark.is_verified() && mark.basis >= Basis::kOtherPlaces) ++tally.by_other_places;
+}
+
+std::vector<Country> territories_at(const Claim& claim) {
+  std::vector<Country> found;
+  std::ranges::copy_if(all_countries(), std::back_inserter(found), [&](Country place) {
+    return place != claim.country && state_of(place) == claim.country && in_country({place, claim.position});
+  });
+  return found;
+}
+
+// By territory, of those who claim its state at a point there. Every release has filed the claims on the shelves.
+std::map<Country, Tallies> count_territories(const Archive& store, Epoch volume) {
+  std::map<Claim, std::vector<Country>> territories;
+  std::map<Country, Tallies> tallies;
+  for (std::uint32_t shelf = 0; shelf < kShelves; ++shelf) {
+    for (const Shelved& relay : filed<Shelf>(store, volume, kFirstShelfSlot + shelf)) {
+      for (const auto& [first, end, mark] : decode<Runs>(relay.runs).runs) {
+        const auto [known, is_new] = territories.try_emplace(mark.claim);
+        if (is_new) known->second = territories_at(mark.claim);
+        for (const Country territory : known->second) {
+          Tallies& own = tallies.try_emplace(territory, kVolumeEpochs).first->second;
+          for (std::size_t at = first; at < end; ++at) count_in(own.at(at), mark);
+        }
+      }
+    }
+  }
+  return tallies;
 }
 
 // One volume, in memory while epochs are added to it.
@@ -164,10 +174,6 @@ class OpenVolume {
       relays_[id].add(at, mark);
       count_in(tally(mark.claim.country, at), mark);
       count_in(tally(kEverywhere, at), mark);
-      for (auto [each, end] = territories_by_state().equal_range(mark.claim.country); each != end; ++each) {
-        if (in_country({each->second, mark.claim.position}))
-          count_in(tally(claimed_as_its_state(each->second), at), mark);
-      }
     }
   }
 
@@ -273,15 +279,29 @@ std::vector<Tally> Index::tallies(const std::set<Country>& countries, std::span<
       sums[row].rejected += own.rejected;
     }
   }
-  for (const Country territory : left_out) {
-    for (auto sum = sums.begin(); const Tally& far : tallies({claimed_as_its_state(territory)}, epochs)) {
+  std::shared_ptr<const Territories> apart;
+  for (std::size_t row = 0; !left_out.empty() && row < epochs.size(); ++row) {
+    const Epoch epoch = epochs[row].epoch;
+    if (row == 0 || volume_of(epochs[row - 1].epoch) != volume_of(epoch)) apart = territories_in(volume_of(epoch));
+    for (const auto& [territory, far] : apart->tallies) {
+      if (!left_out.contains(territory)) continue;
       for (const auto count : {&Tally::verified, &Tally::by_other_places, &Tally::unverified, &Tally::rejected}) {
-        (*sum).*count -= std::min((*sum).*count, far.*count);
+        sums[row].*count -= std::min(sums[row].*count, far[epoch.value % kVolumeEpochs].*count);
       }
-      ++sum;
     }
   }
   return sums;
+}
+
+// The notes are read first, so the shelves have at least those epochs.
+std::shared_ptr<const Index::Territories> Index::territories_in(Epoch volume) const {
+  const std::size_t epochs = filed<Notes>(*store_, volume, kNotesSlot).size();
+  const std::scoped_lock lock(territories_mutex_);
+  std::shared_ptr<const Territories>& known = territories_[volume];
+  if (!known || known->epochs != epochs) {
+    known = std::make_shared<const Territories>(Territories{epochs, count_territories(*store_, volume)});
+  }
+  return known;
 }
 
 std::vector<Roll> Index::rolls(std::span<const Epoch> epochs) const {
@@ -440,6 +460,8 @@ void Index::set_problem(std::string cause) {
 }
 
 void Index::repair() try { store_->compact(); } catch (const Error&) {
+  const std::scoped_lock lock(territories_mutex_);
+  territories_.clear();
   ++revision_;
   throw;
 }

@@ -93,8 +93,16 @@ class Index {
   void add_alarms(Epoch epoch, const std::vector<Alarm>& raised);  // To an epoch that has a note.
 
  private:
+  struct Territories {  // Of one volume. To count them takes about 0.1 s, so they are kept until it grows.
+    std::size_t epochs = 0;
+    std::map<Country, std::vector<Tally>> tallies;
+  };
+  std::shared_ptr<const Territories> territories_in(Epoch volume) const;
+
   std::unique_ptr<Store> store_;
   std::atomic<std::uint64_t> revision_ = 0;
+  mutable std::mutex territories_mutex_;
+  mutable std::map<Epoch, std::shared_ptr<const Territories>> territories_;
   mutable std::mutex mutex_;  // For the rest.
   std::map<Epoch, std::vector<AlarmNote>> alarms_since_start_;
   std::vector<EpochRange> skipped_;

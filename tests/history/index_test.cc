@@ -9,7 +9,6 @@
 #include "store/index_file.h"
 #include "tests/history/made_up_log.h"
 #include "tests/support/fixtures.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -39,6 +38,17 @@ TEST(Tallies, LeaveOutThoseWhoClaimAStateInATerritory) {
   EXPECT_EQ(verified_without({{'G', 'L'}}), 0U);
 }
 
+TEST(Tallies, LeaveOutTerritoriesInEpochsThatComeAfterAQuestion) {
+  Index index;
+  for (const std::string letters : {"m", "mm"}) {
+    MadeUpLog log(MadeUpLog::Letters{{"nuuk", letters}});
+    log.moved = {{{'D', 'K'}}, {642, -517}};
+    ASSERT_TRUE(log.update(index));
+    EXPECT_EQ(index.tallies({log.moved.country}, index.notes({{}, log.end()}), {{{'G', 'L'}}}),
+              std::vector<Tally>(letters.size()));
+  }
+}
+
 // Release 0.5.0 filed under the same keys, wherever the point of a claim was.
 TEST(Tallies, ThatAnEarlierReleaseFiledLeaveOutTerritoriesToo) {
   MadeUpLog log(MadeUpLog::Letters{{"nuuk", "m"}});
@@ -53,13 +63,12 @@ TEST(Tallies, ThatAnEarlierReleaseFiledLeaveOutTerritoriesToo) {
   const auto in_copenhagen = filed_for({557, 126});
   auto earlier = std::make_unique<MemoryArchive>();
   earlier->values = filed_for({642, -517});
-  ASSERT_EQ(std::erase_if(earlier->values, [&](const auto& entry) { return !in_copenhagen.contains(entry.first); }),
-            1U);
+  std::erase_if(earlier->values, [&](const auto& entry) { return !in_copenhagen.contains(entry.first); });
   Index index(std::move(earlier));
   ASSERT_TRUE(log.update(index));
   const Country greenland{{'G', 'L'}};
-  KNOWN_BUG("old-counts-put-territories-in-the-union",
-            index.tallies({log.moved.country}, index.notes({{}, log.end()}), {greenland}).at(0).verified == 0);
+  EXPECT_EQ(index.tallies({log.moved.country}, index.notes({{}, log.end()})).at(0).verified, 1U);
+  EXPECT_EQ(index.tallies({log.moved.country}, index.notes({{}, log.end()}), {greenland}).at(0).verified, 0U);
 }
 
 TEST(Spells, GoBackToTheirStartOrSayWhereTheRecordEnds) {
