@@ -11,7 +11,7 @@ import threading
 import unittest
 import urllib.request
 
-from known_bugs import known_bug, promise
+from known_bugs import promise
 from network import PATIENCE_S, PROGRAM, ROOT, NetworkTest, attempt, need, run
 
 MONITOR_PORT, WATCH_PORT = 7403, 7404
@@ -211,7 +211,6 @@ class FleetTest(NetworkTest):
         need(lambda: problem(as_run.replace(last_row, "")) == "", "the machine to be well with a relay that leaves")
         self.assertIn('leaving, though the inventory has it: "n1r3"', problem(as_run))
 
-    @known_bug("a-killed-init-leaves-a-moved-key")
     def test_a_moved_key_leaves_its_old_folder_though_the_first_run_is_killed(self):
         inventory, own_name = self.folder / "fleet.csv", self.folder / "nodes/a/own-name"
         init = [PROGRAM, "init", "--fleet", inventory, "--dir", self.folder / "nodes", "--network", "trial", "--force"]
@@ -228,8 +227,11 @@ class FleetTest(NetworkTest):
         put_it_on("b")
         killing = ["strace", "-o", "/dev/null", "-P", own_name, "-e", "inject=?unlink,unlinkat:signal=KILL"]
         self.assertEqual(attempt(*killing, *init).returncode, -signal.SIGKILL)
+        shutil.copy(own_name, backup := own_name.with_name("backup"))
         run(*init)
         promise(not own_name.exists(), "the key is in both folders")
+        self.assertEqual(backup.read_text(), (self.folder / "nodes/b/keys/r2.key").read_text())
+        self.assertEqual([each.name for each in own_name.with_name("keys").iterdir()], ["r0.key"])
 
     def test_a_stall_is_told_and_so_is_its_end(self):
         machines = self.launch_fleet(4, 1, "--valid-epochs", 1000, epoch_seconds=4)

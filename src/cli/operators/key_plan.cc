@@ -13,6 +13,9 @@ fs::path in_full(const fs::path& folder, const fs::path& file) {
   return fs::absolute(folder / file).lexically_normal();
 }
 
+// Where a link to a moved relay's old key file stands in for the settings that named that file.
+fs::path link_to_old_file(const std::string& id) { return usual_key_file(id) += ".moved"; }
+
 // Standing passes from an old key to a new one only on one node.
 [[noreturn]] void refuse_two_keys(const std::string& id, const fs::path& one, const fs::path& other) {
   throw Error(
@@ -154,8 +157,17 @@ void KeyPlan::note_old_copies(const NodePlan& plan, const RelayConfig& relay) {
     if (std::error_code absent; is_inside && !needed_.contains(copy) && !fs::equivalent(copy, own, absent) &&
                                 is_the_same(read_key_file(copy))) {
       old_copies_.insert(copy);
+      if (copy != in_full(folder, usual_key_file(id))) links_[in_full(folder, link_to_old_file(id))] = copy;
     }
   };
+  if (const auto folders = folders_with_.find(link_to_old_file(id)); folders != folders_with_.end()) {
+    for (const fs::path& folder : folders->second) {
+      const fs::path link = in_full(folder, folders->first);
+      if (!fs::is_symlink(link)) continue;
+      links_[link];
+      if (fs::exists(link)) note(folder, "keys" / fs::read_symlink(link));
+    }
+  }
   if (const auto tables = tables_.find(id); tables != tables_.end()) {
     for (const auto& [other, table] : tables->second) {
       if (other == &plan) continue;
@@ -208,10 +220,20 @@ void KeyPlan::supply() const {
     for (const auto& [file, key] : *keys) make_folder(file.parent_path());
     write_key_files(*keys);
   }
+  for (const auto& [link, file] : links_) {
+    if (file.empty() || fs::is_symlink(link)) continue;
+    make_folder(link.parent_path());
+    fs::create_symlink(file.lexically_relative(link.parent_path()), link);
+    sync_folder_of(link);
+  }
 }
 
 void KeyPlan::remove_old_copies() const {
   for (const fs::path& file : old_copies_) fs::remove(file);
+  for (const auto& [link, file] : links_) {
+    if (!file.empty()) sync_folder_of(file);
+    fs::remove(link);
+  }
 }
 
 bool KeyPlan::is_made(const NodePlan& plan, const RelayConfig& relay) const {

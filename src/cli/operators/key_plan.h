@@ -1,7 +1,8 @@
 // The keys that `init` needs in a node's folder. A relay's standing goes with its key, so a new one is the last resort.
 //
 // A run may be killed anywhere. So a key is synced under its usual name in its new folder before any settings change,
-// and its old file is removed only after all have changed. No other key file is ever replaced or removed.
+// and its old file is removed only after all have changed. If that has a name of the operator's own, a link to it tells
+// the next run meanwhile. No other key file is ever replaced or removed.
 #pragma once
 
 #include <set>
@@ -46,6 +47,7 @@ class KeyPlan {
   std::map<std::filesystem::path, SecretKey> copied_;
   std::map<std::filesystem::path, std::filesystem::path> set_aside_;
   std::set<std::filesystem::path> old_copies_;
+  std::map<std::filesystem::path, std::filesystem::path> links_;  // Each to its old copy, or empty if that has gone.
 };
 
 // In a node's folder and its keys/, and relative to the first. `keygen` takes any name.
