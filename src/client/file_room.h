@@ -7,6 +7,7 @@
 namespace driftway::client {
 
 inline constexpr const char* kTooLargeForMemory = "its answer takes more memory than there is";
+inline constexpr const char* kOutOfRoom = "its files are over the limit for one refresh";
 
 // Together they have the room of one largest file and one ordinary one. But no source can deny another an ordinary one.
 struct FileRoom {

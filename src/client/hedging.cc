@@ -284,7 +284,7 @@ class Errands::Hedging {
       attempt.run(downloaded);
     } catch (const FileNeeded& needed) {
       note_kept_files();
-      if (!transport_.room.has_space(source, 0, 0, 0)) return pass_over(source, kTooLargeForMemory);
+      if (!transport_.room.has_space(source, 0, 0, 0)) return pass_over(source, kOutOfRoom);
       if (is_behind_another(source)) return set_aside(source);
       attempt.awaited = needed.path;
       return transport_.start(source, name_of(source), is_held(source) ? held_path(needed.path) : needed.path);

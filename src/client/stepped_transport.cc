@@ -131,7 +131,7 @@ void SteppedTransport::note_progress(std::uint32_t number, std::size_t received_
     of_all += each.reply && !each.reply->file ? 0 : each.received_bytes;
     if (&each == download) own_id = id;
   }
-  if (!room.has_space(own_id, download->most_bytes, received_bytes, of_all)) break_off(*download, kTooLargeForMemory);
+  if (!room.has_space(own_id, download->most_bytes, received_bytes, of_all)) break_off(*download, kOutOfRoom);
 }
 
 // Whatever the server says is quoted, since it may go to a terminal.

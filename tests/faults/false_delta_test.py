@@ -56,7 +56,7 @@ class FalseDeltaTest(MirrorsTest):
 
         greedy, thrifty = liar(junk, zipped(unknown, packed)), liar(junk_that_fits, zipped(unknown, b""))
         for name, sources, cause, most_kb in (
-            ("three largest files", [greedy], "takes more memory", MOST_MEMORY_KB),
+            ("three largest files", [greedy], "over the limit for one refresh", MOST_MEMORY_KB),
             ("all that fits", [thrifty], "bytes follow the end", MOST_FOR_ROWS_KB),
             ("one liar after another", [thrifty, greedy, thrifty], "passed over", MOST_FOR_ROWS_KB),
         ):

@@ -98,7 +98,7 @@ class HttpTransport : public client::Transport {
     transfer.check_growth_by([this, id, largest_bytes](std::size_t bytes) {
       std::size_t of_all = 0;
       for (auto& [other, running] : transfers_) of_all += running.body().size();
-      if (!room.has_space(id, largest_bytes, bytes, of_all)) throw Error("{}", client::kTooLargeForMemory);
+      if (!room.has_space(id, largest_bytes, bytes, of_all)) throw Error("{}", client::kOutOfRoom);
     });
     const auto deadline = HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload;
     curl_multi_add_handle(multi_.get(), transfer.prepare(source, path, deadline, largest_bytes));
