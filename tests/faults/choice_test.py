@@ -463,7 +463,7 @@ class ChoiceTest(MirrorsTest):
         self.assertFalse(self.calls.exists())
 
     def test_no_signal_that_follow_can_catch_leaves_its_list_behind(self):
-        for ending in (signal.SIGALRM, signal.SIGXCPU):
+        for ending in (signal.SIGALRM, signal.SIGXCPU, signal.SIGABRT, signal.SIGIO, signal.SIGRTMIN):
             process = self.follow(self.honest)
             self.await_list(f"Epoch {self.last},")
             process.send_signal(signal.SIGUSR1)

@@ -5,9 +5,14 @@ namespace driftway {
 EndingSignals::EndingSignals() : on_closed_pipe_before_(std::signal(SIGPIPE, SIG_IGN)) {
   std::signal(SIGXFSZ, SIG_IGN);
   sigemptyset(&held_);
-  for (const int each : {SIGTERM, SIGINT, SIGQUIT, SIGHUP, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU, SIGPWR}) {
+  for (int each = 1; each <= SIGRTMAX; ++each) {
     struct sigaction action{};
-    if (sigaction(each, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) sigaddset(&held_, each);
+    if (sigaction(each, nullptr, &action) == 0 && action.sa_handler == SIG_DFL) sigaddset(&held_, each);
+  }
+  // These end nothing, or cannot be held back, or come from an instruction that cannot go on.
+  for (const int each : {SIGCHLD, SIGCONT, SIGURG, SIGWINCH, SIGTSTP, SIGTTIN, SIGTTOU, SIGSTOP, SIGKILL, SIGSEGV,
+                         SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS}) {
+    sigdelset(&held_, each);
   }
   pthread_sigmask(SIG_BLOCK, &held_, &mask_before_);
 }
