@@ -184,7 +184,7 @@ With that, the bound on flapping went from 0.312 to 0.327%. It had been 0.34% be
 | `Joins.HaveThePreviewedStatusInWildWorlds` | Nine in ten is an expected failure again, since [a mend](bugs/an-evening-refuses-the-homes.md) left 215 of 240. Its floor fell from 216 to 215. | Acceptable as a recorded cost, but no stricter. Two smaller mends were dropped for missing such bounds. |
 | `faults.fleet.one_message_names_a_dead_machines_relays_and_one_its_return` | It [kills between two probings](bugs/fleet-test-killed-in-the-first-round.md). | Right, though it no longer covers a kill during one. |
 | `faults.relaunch`, a client with a named state | It follows the new behaviour. | As strict |
-| `faults.tor.a_follower_behind_the_tor_that_it_restricts_recovers_and_lets_nobody_else_out` | It failed once on an unlisted exit. It took the last hop of any circuit for an exit, also of one that was half built, and now takes only built ones. The failed run kept no circuits, so that cause is not shown. | Sound, and as strict. A real leak is less likely, but is not ruled out. |
+| `faults.tor.a_follower_behind_the_tor_that_it_restricts_recovers_and_lets_nobody_else_out` | It failed once on an unlisted exit. It took the last hop of any circuit for an exit, also of one that was half built, and now takes only built ones. The failed run kept no circuits, so that cause is not shown. | Sound, and as strict. A real leak is less likely, and [a later trial](tor-exclusions.md#the-unlisted-exit-that-a-test-once-saw) found none. |
 
 ## When Tor's list moved into its memory
 

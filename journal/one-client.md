@@ -12,7 +12,8 @@
 | Whether to follow a redirect | `driftway_redirect` | None: the command sets libcurl to the same rule |
 | More time on a slow line | Within `driftway_step` | `Session` |
 
-`tests/packages/interfaces_test.py` runs one table of cases against the command, both C libraries, Python, Node and Rust. It does not yet have a browser, clocks that jump, restarts, or runs that share a state.
+`tests/packages/interfaces_test.py` runs one table of cases against the command, both C libraries, Python, Node, Chromium and Rust. It has hostile mirrors, proxy variables, clocks that jump, suspends, rollbacks, shared and damaged states, and a new launch. `restarted_test.py` takes the same programs across a real restart.
+Each case is a few short runs, on a clock that the test sets. So it does not have a follower that runs on through a jump, which each package tests by itself, nor two tabs that share a state. Of its later cases only one failed: [a browser's codings](bugs/stacked-codings-stop-a-browser.md).
 
 ## Codings in Node
 

@@ -49,3 +49,16 @@ Nobody then puts the exclusion back, so [a second closing](bugs/a-controller-ope
 | `MiddleNodes` with no router | Onion circuits have a middle too. |
 | Every exit in `ExcludeNodes` | Tor would give up a guard that is also an exit. |
 | A few real exits in `ExitNodes`, and the same in `ExcludeNodes` | Tor counts them as known exits, and so goes on building onion circuits, but never picks one. |
+
+## The unlisted exit that a test once saw
+
+A test of a follower behind its own Tor [once failed on an unlisted exit](changed-tests.md), and kept no circuits. Its case was played 50 times with each router leaving from an address of its own, so that the site itself could name the exit.
+Each time the verdict expired, the follower fetched through any exit, and three programs kept opening streams. Half of the times Tor also reloaded.
+
+| What was counted | On the list | Off it |
+|---|---|---|
+| Streams that reached the site | 1,210 | 0 |
+| Looks at a program's circuit that had all its hops | 16,162 | 0 |
+| Looks at one that was half built | 54 | 146 |
+
+The old check took the last row's last hop for an exit, so it could fail with no leak. That explains the failure, but does not prove its cause: release 0.5.0 had [a real way around the list](bugs/one-stream-takes-tor-to-an-unlisted-exit.md) too. This design showed none.

@@ -1,9 +1,9 @@
 """One table of cases, which every way to be a client must pass alike. .ci/stage shows how to run it.
 
-Each interface is a program that takes CHECKPOINT COUNTRY URL..., keeps CHECKPOINT.state, and prints the relays' ids.
-What needs no I/O is in tests/vectors/client, which all of them run too.
+What needs no I/O is in tests/vectors/client, which all of them run too. A restart is in restarted_test.py.
 """
 
+import functools
 import os
 import shutil
 import socket
@@ -11,27 +11,18 @@ import struct
 import sys
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "faults"))
-from apps_test import statically_linked  # noqa: E402
 from bad_mirrors_test import stacked_gzip  # noqa: E402
-from mirrors import MirrorsTest  # noqa: E402
-from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, run, until  # noqa: E402
+from interfaces import BROWSER, programs  # noqa: E402
+from mirrors import DAY_S, MirrorsTest  # noqa: E402
+from network import PATIENCE_S, ROOT, attempt, until  # noqa: E402
 
-BEYOND_LOOPBACK, NO_SUCH_PROXY = "10.0.0.1", "127.0.0.1:9"
+BEYOND_LOOPBACK, NO_SUCH_PROXY, GONE = "10.0.0.1", "127.0.0.1:9", "127.0.0.1:1"
 OTHER_NETWORKS_STATE = ROOT / "tests/vectors/client/b2e7c58a.bin"
-COMMAND = """checkpoint=$1 country=$2 && shift 2
-exec "$0" fetch --checkpoint "$checkpoint" --state "$checkpoint.state" --country "$country" --format ids --from "$@"
-"""
-PYTHON = """
-import sys
-from driftway_audit import Follower
-checkpoint, country, *sources = sys.argv[1:]
-with Follower(checkpoint, state=f"{checkpoint}.state", sources=sources) as follower:
-    follower.wait()
-    print(*(relay.id for relay in follower.snapshot().choose(country=country)), sep="\\n")
-"""
+ONION_CASE = "an onion with no proxy"
 
 
 def running_curls():
@@ -40,29 +31,30 @@ def running_curls():
     return [state for state in states if "(curl)" in state and "(curl) Z" not in state]
 
 
+def with_wrong_bit(data):
+    middle = len(data) // 2
+    return data[:middle] + bytes([data[middle] ^ 1]) + data[middle + 1 :]
+
+
 class Interfaces(MirrorsTest):
-    def programs(self):
-        example, shared = ROOT / "examples/verified_relays.c", self.folder / "shared"
-        run(
-            "cc",
-            "-I",
-            ROOT / "src/capi",
-            example,
-            PROGRAMS / "libdriftway-audit.so.0",
-            f"-Wl,-rpath,{PROGRAMS}",
-            "-o",
-            shared,
-        )
-        run("cmake", "--install", PROGRAMS, "--component", "python", "--prefix", self.folder / "site")
-        self.environment["PYTHONPATH"] = str(self.folder / "site")
-        return {
-            "command": ["sh", "-c", COMMAND, PROGRAM],
-            "shared library": [shared],
-            "static library": [statically_linked(self, example)],
-            "Python": [sys.executable, "-B", "-c", PYTHON],
-            "Node": ["node", ROOT / "out/npm/list-relays.js"],
-            "Rust": [ROOT / "out/crate/list_relays"],
-        }
+    def setUp(self):
+        super().setUp()
+        wanted = ["--checkpoint", self.genesis, "--no-state", "--country", "DE", "--format", "ids"]
+        self.expected = self.audit("fetch", *wanted, "--from", self.honest).stdout.split()
+        self.assertGreater(len(self.expected), 2)
+        self.only_last_is_valid = 5.5 * self.epoch_s
+
+    def ids_from(self, urls, status, variables):
+        done = attempt(*self.program, self.checkpoint, "DE", *urls, env=self.environment | variables)
+        self.assertEqual(done.returncode, status, done.stderr)
+        self.assertNotIn("Unhandled", done.stderr)
+        return [line.split("\t")[0] for line in done.stdout.splitlines()]
+
+    def lists(self, *urls, **variables):
+        self.assertEqual(self.ids_from(urls, 0, variables), self.expected)
+
+    def refuses(self, *urls, **variables):
+        self.assertFalse(set(self.ids_from(urls, 1, variables)) & set(self.expected))
 
     def hostile_mirrors(self):
         def coded(header, layers, body):
@@ -99,7 +91,12 @@ class Interfaces(MirrorsTest):
             self.asked.append(asked.path)
             asked.reply(self.file(asked.path.replace("latest", str(self.last))))
 
-        far, gone = self.serve(watched, BEYOND_LOOPBACK), "127.0.0.1:1"
+        def with_ranges(asked):
+            body = self.file(asked.path.replace("latest", str(self.last)))
+            whole = f"Content-Range: bytes 0-{len(body) - 1}/{len(body)}"
+            asked.reply(body, whole, status=206) if body and "Range" in asked.headers else asked.reply(body)
+
+        far = self.serve(watched, BEYOND_LOOPBACK)
         moved = self.serve(lambda asked: asked.reply(b"", f"Location: {far}{asked.path}", status=302))
         own = self.folder / "own.state"
         self.audit("fetch", "--checkpoint", self.genesis, "--state", own, "--from", self.honest)
@@ -112,55 +109,116 @@ class Interfaces(MirrorsTest):
             "another program's proxy": ([far], {"RSYNC_PROXY": NO_SUCH_PROXY}, None, True),
             "no_proxy": ([far], {"all_proxy": NO_SUCH_PROXY, "no_proxy": "*"}, None, True),
             "loopback beside a proxy": ([self.honest], {"all_proxy": NO_SUCH_PROXY}, None, True),
-            "an onion with no proxy": (["http://mirror.onion", far], {}, None, False),
+            ONION_CASE: (["http://mirror.onion", far], {}, None, False),
             "a redirect to plain HTTP": ([moved], {}, None, False),
-            "the command's state": ([gone], {}, own.read_bytes(), True),
+            "a mirror that serves ranges": ([self.serve(with_ranges)], {}, None, True),
+            "the command's state": ([GONE], {}, own.read_bytes(), True),
             "a damaged state": ([far], {}, own.read_bytes()[:-1], False),
+            "a state with one wrong bit": ([far], {}, with_wrong_bit(own.read_bytes()), False),
+            "an empty state": ([far], {}, b"", False),
             "a new launch": ([self.honest], {}, OTHER_NETWORKS_STATE.read_bytes(), True),
         }
 
-    def check(self, program, folder, sources, variables, state, lists):
-        folder.mkdir()
-        checkpoint, kept, self.asked = folder / "checkpoint", folder / "checkpoint.state", []
-        shutil.copy(self.genesis, checkpoint)
-        if state:
+    def check(self, sources, variables, state, lists):
+        kept, self.asked = self.checkpoint.with_suffix(".state"), []
+        if state is not None:
             kept.write_bytes(state)
-
-        def listed(*urls):
-            done = attempt(*program, checkpoint, "DE", *urls, env=self.environment | variables, timeout=PATIENCE_S)
-            self.assertEqual(done.returncode, 0 if lists else 1, done.stderr)
-            self.assertNotIn("Unhandled", done.stderr)
-            return [line.split("\t")[0] for line in done.stdout.splitlines()]
-
         if lists:
-            self.assertEqual(listed(*sources), self.expected)
-            self.assertEqual(listed("127.0.0.1:1"), self.expected, "from its state alone")
+            self.lists(*sources, **variables)
+            self.lists(GONE, **variables)  # From its state alone.
         else:
-            self.assertFalse(set(listed(*sources)) & set(self.expected))
+            self.refuses(*sources, **variables)
             self.assertEqual(self.asked, [])
-        if state and (not lists or state == OTHER_NETWORKS_STATE.read_bytes()):
+        if state is not None and (not lists or state == OTHER_NETWORKS_STATE.read_bytes()):
             self.assertEqual(kept.read_bytes(), state)
         self.assertTrue(until(lambda: not running_curls(), 10))
 
+    def clock_jumps_ahead_and_is_mended(self):
+        self.lists(self.honest)
+        for days in (1, 400):
+            self.set_clock(days * DAY_S)
+            self.refuses(self.honest)
+        self.set_clock(2)
+        self.lists(GONE)
+
+    def clock_is_behind_and_is_mended(self):
+        self.set_clock(-DAY_S)
+        self.refuses(self.honest)
+        self.set_clock(2)
+        self.lists(self.honest)
+        self.set_clock(-DAY_S)
+        self.refuses(GONE)
+
+    def clock_is_set_back_in_a_download(self):
+        self.lists(self.mirror(self.last, lambda _: self.set_clock(-300)))
+
+    def verdict_expires_in_a_suspend(self):
+        """A machine that sleeps moves its calendar's clock, and not its steady one."""
+        self.refuses(self.mirror(self.last, lambda _: self.set_clock(DAY_S)))
+
+    def answer_is_from_before_a_suspend(self):
+        unsent = [self.file(f"/v1/epochs/{self.last - 1}/bundle")]
+
+        def answer_late(exchange):
+            if not unsent or not exchange.path.endswith("/bundle"):
+                return False
+            self.set_clock(self.only_last_is_valid)
+            return not exchange.reply(unsent.pop())
+
+        self.set_clock(2 - self.epoch_s)
+        self.lists(self.mirror(self.last, answer_late))
+
+    def mirror_offers_an_older_verdict(self):
+        self.lists(self.honest)
+        self.set_clock(2 * self.epoch_s)
+        self.lists(self.mirror(self.last - 1))
+        self.set_clock(self.only_last_is_valid)
+        self.lists(GONE)
+
+    def slower_run_shares_the_state(self):
+        """It gets an older verdict once a quicker run has saved the last, unless it makes that one wait."""
+        holds_lock = self.interface.endswith("library")  # As the example in C does for its whole run.
+        with ThreadPoolExecutor(1) as pool:
+            quicker = []
+
+            def let_other_pass(_):
+                if not quicker:
+                    quicker.append(pool.submit(self.lists, self.honest))
+                    wait(quicker, 1 if holds_lock else None)
+
+            self.ids_from([self.mirror(self.last - 1, let_other_pass)], 0, {})
+            quicker[0].result()
+        self.set_clock(self.only_last_is_valid)
+        self.lists(GONE)
+
     def test_every_case_on_every_interface(self):
-        wanted = [
-            "--checkpoint",
-            self.genesis,
-            "--no-state",
-            "--from",
-            self.honest,
-            "--country",
-            "DE",
-            "--format",
-            "ids",
-        ]
-        self.expected = self.audit("fetch", *wanted).stdout.split()
-        self.assertGreater(len(self.expected), 2)
         cases = self.cases()
-        for place, (interface, program) in enumerate(self.programs().items()):
-            for number, (name, case) in enumerate(cases.items()):
-                with self.subTest(interface=interface, case=name):
-                    self.check(program, self.folder / f"run-{place}-{number}", *case)
+        plays = {name: functools.partial(self.check, *case) for name, case in cases.items()}
+        for story in (
+            self.clock_jumps_ahead_and_is_mended,
+            self.clock_is_behind_and_is_mended,
+            self.clock_is_set_back_in_a_download,
+            self.verdict_expires_in_a_suspend,
+            self.answer_is_from_before_a_suspend,
+            self.mirror_offers_an_older_verdict,
+            self.slower_run_shares_the_state,
+        ):
+            plays[story.__name__] = story
+        # A browser takes the proxy that its user has set, and each run has a browser of its own.
+        not_in_browser = {name for name, (_, variables, *_) in cases.items() if variables}
+        not_in_browser |= {ONION_CASE, self.slower_run_shares_the_state.__name__}
+
+        for place, (interface, program) in enumerate(programs(self).items()):
+            self.interface, self.program = interface, program
+            for number, (name, play) in enumerate(plays.items()):
+                if self.interface == BROWSER and name in not_in_browser:
+                    continue
+                self.checkpoint = self.folder / f"run-{place}-{number}/checkpoint"
+                self.checkpoint.parent.mkdir()
+                shutil.copy(self.genesis, self.checkpoint)
+                self.set_clock(2)
+                with self.subTest(interface=self.interface, case=name):
+                    play()
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""The page and the packages' examples, across a restart of the log. .ci/stage shows how to run it."""
+"""The page, the packages' examples and every client, across a restart of the log. .ci/stage shows how to run it."""
 
 import os
 import shutil
@@ -9,7 +9,8 @@ import unittest
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "faults"))
-from network import LOCAL_PORT, PROGRAMS, ROOT, run  # noqa: E402
+from interfaces import programs  # noqa: E402
+from network import LOCAL_PORT, PROGRAMS, ROOT, attempt, run  # noqa: E402
 from restart_test import RestartableNetwork  # noqa: E402
 
 EXAMPLES = {"node": ["node", ROOT / "out/npm/example.js"], "rust": [ROOT / "out/crate/example"]}
@@ -17,11 +18,23 @@ EXAMPLES = {"node": ["node", ROOT / "out/npm/example.js"], "rust": [ROOT / "out/
 
 class Restarted(RestartableNetwork):
     def test_all_cross_the_gap(self):
+        clients = programs(self)
         nodes = self.found([1] * 10, "--term-epochs", 4)
         for name, command in EXAMPLES.items():
             (self.folder / name).mkdir()
             shutil.copy(self.genesis, self.folder / name / "checkpoint.bin")
             run(*command, cwd=self.folder / name)
+
+        def epoch_taken_by(name):
+            """By its state, since a busy machine may leave an epoch with no relay to choose."""
+            checkpoint = self.folder / f"{name}-app/checkpoint"
+            print(name, attempt(*clients[name], checkpoint, "DE", nodes[0].url).stderr)
+            return self.fetch("--state", f"{checkpoint}.state", "--from", "10.0.0.1:1")[0]
+
+        for name in clients:
+            (self.folder / f"{name}-app").mkdir()
+            shutil.copy(self.genesis, self.folder / f"{name}-app/checkpoint")
+            self.assertGreater(epoch_taken_by(name), 0, name)
 
         for node in nodes[6:]:
             node.stop(signal.SIGKILL)
@@ -36,6 +49,8 @@ class Restarted(RestartableNetwork):
             self.assertRegex(run(*command, cwd=self.folder / name), r"^n\d+r0 ")
             held, _ = self.fetch("--state", self.folder / name / "driftway.state", "--from", "10.0.0.1:1")  # No mirror.
             self.assertGreater(held, first)
+        for name in clients:
+            self.assertGreater(epoch_taken_by(name), first, name)
 
 
 if __name__ == "__main__":
