@@ -65,6 +65,7 @@ inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"probe_questions_unanswered", "Probes of this node's relays that got no answer."},
     {"probe_questions_voided", "Probes that do not count, since the clock stepped or the window ended."},
     {"probe_sends_failed", "Probe packets that the system would not send."},
+    {"probe_slowdowns", "Epochs in which the node asked more slowly, since its answers waited in a queue."},
     {"probe_stalls", "Times that the prober was held up, as by a paused or busy machine."},
     {"probe_windows_repeated", "Times that an epoch's probing was begun again."},
     {"reports_sent_straight_to_members",

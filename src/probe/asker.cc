@@ -27,6 +27,7 @@ Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Paci
       ends_(plan.ends),
       overtime_ends_(plan.ends + plan.overtime),
       timetable_(pairs, window_for_questions(plan, now), pacing, entropy, counts),
+      queueing_(pairs),
       nonces_(entropy, "probe-nonces"),
       records_(pairs.size()),
       last_ran_(now) {
@@ -80,9 +81,15 @@ void Asker::answered(std::uint32_t pair, const Probe& answer, Families family, F
     return;
   }
   sent.open = false;
+  watch_queue(sent, at - sent.at);
   records_[pair].samples[sent.endpoint].add(at - sent.at);
   ++shortfall_.answered;
   counts_.add(ProbeEvent::kQuestionAnswered);
+}
+
+void Asker::watch_queue(const Sent& sent, Nanoseconds waited) {
+  queueing_.note(sent.pair, records_[sent.pair].samples[sent.endpoint], waited);
+  if (queueing_.is_felt()) timetable_.slow_down();
 }
 
 void Asker::expect(std::uint32_t pair, const Probe& answer) const {
@@ -114,6 +121,7 @@ void Asker::expire(FineTime now) {
     if (!oldest.open) continue;
     if (now - oldest.at < kAnswerWait) return;
     counts_.add(ProbeEvent::kQuestionUnanswered);
+    watch_queue(oldest, kAnswerWait);
   }
 }
 
@@ -153,7 +161,7 @@ std::vector<Families> Asker::connected_tasks() const {
 // machine at each address could choose the nearer for each partner.
 RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<Families>& connected) const {
   const PairRecord& record = records_[pair];
-  if (record.asked < kLeastSamplesIfShort || timetable_.is_starved()) return {};
+  if (record.asked < kLeastSamplesIfShort || shortfall_.is_starved || shortfall_.is_spoiled) return {};
   const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least();
   if (slowest != Nanoseconds::max()) return RoundTrip::of(std::chrono::ceil<Microseconds>(slowest));
   for (std::size_t place = 0; place < record.samples.size(); ++place) {
@@ -182,12 +190,18 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
   void_open_questions();
   sent_.clear();
   shortfall_.is_starved = timetable_.is_starved();
+  shortfall_.is_spoiled = queueing_.has_spoiled(records_);
+  shortfall_.queues_though_slowed = timetable_.has_slowed_down() && queueing_.is_felt();
   const std::vector<Families> connected = connected_tasks();
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
     const std::uint32_t task = pairs_[pair].task;
     results_->relays[task].round_trips[pairs_[pair].partner] = round_trip_of(pair, connected);
     const int asked = records_[pair].asked;
-    if (asked < kLeastSamples) ++(asked < kLeastSamplesIfShort ? shortfall_.left_out : shortfall_.hurried);
+    if (asked < kLeastSamplesIfShort) {
+      ++shortfall_.left_out;
+    } else if (asked < kLeastSamples && !timetable_.has_slowed_down()) {
+      ++shortfall_.hurried;
+    }
   }
   return std::exchange(results_, std::nullopt);
 }

@@ -4,15 +4,16 @@
 // was secret until then, and it is thrown away if the clock stepped in between.
 //
 // Nothing that a partner does makes it "not asked". A question counts from when it falls due, whatever becomes of it:
-// the partner chose its destination, and anyone can fill a socket. Only three things excuse the asker, and none is
+// the partner chose its destination, and anyone can fill a socket. Only four things excuse the asker, and none is
 // about one partner. It ran out of time; or it was cut off, which a single partner that answers disproves; or it was
-// starved of CPU. A starved node answers late, and the rule takes a pair's slower time, so its word would be a wrong
-// one.
+// starved of CPU; or a queue spoiled its times with most of its strangers, whom no liar can choose. In the last two
+// cases it answers late as well, and the rule takes a pair's slower time, so its word would be a wrong one.
 #pragma once
 
 #include <deque>
 #include <map>
 
+#include "probe/queueing.h"
 #include "probe/shortfall.h"
 #include "probe/timetable.h"
 
@@ -58,6 +59,7 @@ class Asker {
 
   FineTime ends_at() const;
   void expire(FineTime now);
+  void watch_queue(const Sent& sent, Nanoseconds waited);
   void void_question(Sent& sent);
   std::vector<Families> connected_tasks() const;
   RoundTrip round_trip_of(std::size_t pair, const std::vector<Families>& connected) const;
@@ -70,6 +72,7 @@ class Asker {
   std::optional<ProbeResults> results_;  // All "not asked" until the end.
   Shortfall shortfall_;
   Timetable timetable_;
+  Queueing queueing_;
   Random nonces_;
   std::vector<PairRecord> records_;  // By pair.
   std::deque<Sent> sent_;            // By serial. Its first is open.

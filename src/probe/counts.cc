@@ -10,6 +10,7 @@ std::map<std::string, std::uint64_t> ProbeCounts::named() const {
       {"probe_questions_unanswered", of(kQuestionUnanswered)},
       {"probe_questions_voided", of(kQuestionVoided)},
       {"probe_bursts_skipped", of(kBurstSkipped)},
+      {"probe_slowdowns", of(kSlowdown)},
       {"probe_answers_sent", of(kAnswerSent)},
       {"probe_sends_failed", of(kSendFailed)},
       {"probe_dropped_malformed", of(kMalformed)},

@@ -14,6 +14,7 @@ enum class ProbeEvent : std::uint8_t {
   kQuestionUnanswered,
   kQuestionVoided,  // The clock stepped or the window ended before its answer was due.
   kBurstSkipped,
+  kSlowdown,
   kAnswerSent,
   kSendFailed,
   kMalformed,

@@ -22,7 +22,8 @@ std::vector<ProbePair> Pairer::keyless_pairs_of(const ProbePlan& plan) const {
     for (std::uint32_t partner = 0; partner < partners.size(); ++partner) {
       const std::vector<Endpoint>& endpoints = partners[partner].endpoints;
       pairs.push_back({host, task, partner, relay, partners[partner].relay,
-                       ByFamily<Endpoint>(endpoints.begin(), endpoints.end()), std::nullopt, partners[partner].key});
+                       ByFamily<Endpoint>(endpoints.begin(), endpoints.end()), std::nullopt, partners[partner].key,
+                       partners[partner].is_stranger});
     }
   }
   // The pairs of a batch are then neighbours in memory, in each list that is kept by pair.

@@ -24,6 +24,7 @@ struct ProbePair {
   ByFamily<Endpoint> endpoints;  // The partner's.
   std::optional<ProbeKey> key;   // Empty until it is needed.
   PublicKey partner_key;
+  bool is_stranger = false;
 };
 
 // Agreeing on a secret takes as long as all of a pair's packets. So it remembers those of recent plans.

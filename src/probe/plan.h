@@ -12,6 +12,7 @@ struct ProbePartner {
   RelayIndex relay;
   PublicKey key;
   std::vector<Endpoint> endpoints;  // One for each family that both relays have: at least one.
+  bool is_stranger = false;         // Drawn evenly from the roster, so that colluders are as rare as they are there.
 };
 
 struct ProbeTask {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kPairsPerLeftOut = 20;  // A claim is proved by many partners, so a few less do no harm.
 constexpr std::size_t kSentPerLost = 3;       // Some partners are always down, and those get spare turns too.
+constexpr std::string_view kCausesOfQueues =
+    "Its line is full, or its machine or a tunnel on it is short of CPU, unless that holds for most other nodes";
 
 std::string cause_of_leaving_out(const Pacing& allowed, const Pacing& needed) {
   std::vector<std::string> causes;
@@ -34,11 +36,20 @@ std::string Shortfall::warning() const {
     parts.emplace_back(
         "was so short of CPU that its answers were late. It reports no times, and its relays may go unverified. Give "
         "it more CPU, or allow it real-time priority, as systemd's LimitRTPRIO=1 does");
+  } else if (is_spoiled) {
+    parts.push_back(
+        fmt::format("found that even its quickest answers had waited in a queue. It reports no times, and its relays "
+                    "may go unverified. {}",
+                    kCausesOfQueues));
   } else if ((left_out + hurried) * kPairsPerLeftOut > pairs) {
     parts.push_back(
         fmt::format("left {} of its relays' {} partners unasked, and timed {} in haste, in the {:.1f} s that it had, "
                     "which can leave them unverified. {}",
                     left_out, pairs, hurried, window.count(), cause_of_leaving_out(allowed, needed)));
+  } else if (queues_though_slowed) {
+    parts.push_back(fmt::format(
+        "asked more slowly, and many answers still waited in a queue, which can leave its relays unverified. {}",
+        kCausesOfQueues));
   }
   if ((sent - answered) * kSentPerLost > sent) {
     parts.push_back(

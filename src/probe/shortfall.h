@@ -12,7 +12,9 @@ struct Shortfall {
   std::size_t pairs = 0;
   std::size_t left_out = 0;  // Those that got too few turns to be reported.
   std::size_t hurried = 0;   // Those that are reported, with fewer than the usual turns.
-  bool is_starved = false;   // Then none is reported.
+  bool is_starved = false;   // Then none is reported,
+  bool is_spoiled = false;   // nor if even the quickest answers waited in a queue.
+  bool queues_though_slowed = false;
   std::size_t sent = 0;
   std::size_t answered = 0;
   std::chrono::duration<double> window{};

@@ -10,6 +10,8 @@ constexpr int kRoundsInHand = (kProbeRounds - kLeastSamples) / 2;  // The time t
 constexpr int kSlowRounds = kRoundsInHand;
 constexpr int kRatePerExtraQuestion = 8;
 constexpr Milliseconds kWidestAgreement{1};
+constexpr std::uint32_t kLeastRateThatQueues = 500;  // Of questions. With the partners', 0.6 Mbit/s each way.
+constexpr int kSlowdown = 3;                         // Then a pair has about seven turns in all.
 
 Nanoseconds time_for(std::int64_t questions, std::uint32_t per_second) {
   return questions * Nanoseconds{Seconds{1}} * 100 / (std::int64_t{kBookedPercent} * per_second);
@@ -75,6 +77,7 @@ Timetable::Timetable(std::span<const ProbePair> pairs, const Window& window, con
     first.push_back({.round_ends = window.starts, .pair = pair, .task = task, .questions = questions});
   }
   pairs_ = std::ssize(first);
+  can_fill_a_queue_ = time_for(all_booked, kLeastRateThatQueues) > std::max(usual_round_, shortest_round_);
   extra_round_ = std::max(usual_round_ * kRoundsInHand / kExtraTurns, shortest_round_ * kRatePerExtraQuestion);
   for (const Turn& turn : first) book(turn, 0, window.starts);
 }
@@ -97,6 +100,13 @@ FineTime Timetable::time_in_round(const Turn& turn, int asked) {
 // A pair that can no longer get the fewest samples leaves the time to those that can.
 void Timetable::book(Turn turn, int asked, FineTime now) {
   const FineTime starts = std::max(turn.round_ends, now);
+  if (has_slowed_down_) {
+    if (const std::optional<Nanoseconds> round = slowed_round(asked, starts)) {
+      turn.round = *round;
+      return book_in_round(turn, asked, starts);
+    }
+    if (asked >= kLeastSamplesIfShort) return;
+  }
   const int lacking = kLeastSamples - asked;
   const bool has_lost_time = lacking > 0 || turn.round_ends > window_.ends;
   const FineTime limit = has_lost_time ? window_.overtime_ends : window_.ends;
@@ -109,9 +119,27 @@ void Timetable::book(Turn turn, int asked, FineTime now) {
   if (asked < kSlowRounds && starts + (kLeastSamplesIfShort + kSlowRounds - asked + 1) * shortest_round_ <= limit) {
     turn.round = std::max(turn.round, 2 * shortest_round_);
   }
+  book_in_round(turn, asked, starts);
+}
+
+void Timetable::book_in_round(Turn turn, int asked, FineTime starts) {
   turn.round_ends = starts + turn.round;
   turn.due = time_in_round(turn, asked);
   queue(turn, turn.due);
+}
+
+void Timetable::slow_down() {
+  if (can_fill_a_queue_ && !std::exchange(has_slowed_down_, true)) counts_.add(ProbeEvent::kSlowdown);
+}
+
+// The rest of the window is cut evenly, and holds the fewest turns. Empty if it is too short to go any slower.
+std::optional<Nanoseconds> Timetable::slowed_round(int asked, FineTime starts) const {
+  const Nanoseconds usual = std::max(usual_round_, shortest_round_);
+  const Nanoseconds slow = kSlowdown * usual;
+  const Nanoseconds left = window_.ends - starts;
+  const std::int64_t rounds = std::max<std::int64_t>((left + slow / 2) / slow, kLeastSamplesIfShort - asked);
+  if (asked >= kProbeRounds || rounds <= 0 || left < rounds * usual) return std::nullopt;
+  return left / rounds;
 }
 
 // In a short window an extra round would be longer than a spare one, so there are none.

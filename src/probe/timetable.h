@@ -6,6 +6,9 @@
 // answers. A pair whose quickest answers disagree has probably had none that did not wait for a core or a line. It gets
 // extra turns in that time instead, as far as the node has rate to spare.
 //
+// A node that asks often enough to fill a line or a core may be the cause of that wait. It does the opposite, and
+// spreads fewer turns over the rest of its window.
+//
 // The pairs of a batch share that time, and nothing else: each is booked, limited, skipped and dropped by itself.
 //
 // A question that is overdue is skipped and never made up at once. The pair's later rounds shrink instead: to half, or
@@ -72,6 +75,10 @@ class Timetable {
   FineTime next_due() const;
   bool is_over() const { return turns_.empty(); }
 
+  // For good, once answers wait in a queue. It does nothing if the node asks too seldom to have caused that.
+  void slow_down();
+  bool has_slowed_down() const { return has_slowed_down_; }
+
   // Turns fall due at secret and random times, so they wait for the thread as long as partners' questions do. If over
   // three in four wait too long, then so do all the questions of many a partner.
   bool is_starved() const { return 4 * held_turns_ > 3 * due_turns_; }
@@ -93,6 +100,8 @@ class Timetable {
   Nanoseconds round_for(int lacking, FineTime starts, FineTime limit) const;
   FineTime time_in_round(const Turn& turn, int asked);
   void book(Turn turn, int asked, FineTime now);
+  std::optional<Nanoseconds> slowed_round(int asked, FineTime starts) const;
+  void book_in_round(Turn turn, int asked, FineTime starts);
   bool wants_extra_turn(const PairRecord& record, int asked) const;
   void book_extra(Turn turn, int asked, FineTime now);
   void queue(const Turn& turn, FineTime at);
@@ -104,6 +113,8 @@ class Timetable {
   Nanoseconds extra_round_{};
   Nanoseconds shortest_round_{1};  // In which the rate limits let every pair have a question,
   std::int64_t pairs_ = 0;         // of those that have not been given up.
+  bool can_fill_a_queue_ = false;
+  bool has_slowed_down_ = false;
   FineTime looked_at_;
   std::size_t due_turns_ = 0;
   std::size_t held_turns_ = 0;  // For longer than kLongestHold.

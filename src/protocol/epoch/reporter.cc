@@ -5,13 +5,14 @@
 namespace driftway {
 namespace {
 
-ProbeTask task_of(const Context& context, RelayIndex relay) {
+ProbeTask task_of(const Context& context, RelayIndex relay, const std::vector<std::uint32_t>& strangers) {
   const Entry& own = context.state.roster[relay.value].entry;
   ProbeTask task{relay, own.key};
   for (const RelayIndex partner : context.schedule.partners_of(relay)) {
     const Entry& entry = context.state.roster[partner.value].entry;
-    task.partners.push_back(
-        {partner, entry.key, entry.description.probe_endpoints(own.description.addresses.families())});
+    task.partners.push_back({partner, entry.key,
+                             entry.description.probe_endpoints(own.description.addresses.families()),
+                             std::ranges::count(strangers, partner.value) != 0});
   }
   return task;
 }
@@ -31,6 +32,18 @@ bool is_meagre(const Context& context, const ProbeResults& results) {
 }
 
 }  // namespace
+
+std::vector<ProbeTask> probe_tasks(const Context& context, const Roles& roles) {
+  std::map<RelayIndex, std::vector<std::uint32_t>> strangers;
+  for (const auto [one, other] : context.draw.strangers) {
+    if (roles.relays.contains({one})) strangers[{one}].push_back(other);
+    if (roles.relays.contains({other})) strangers[{other}].push_back(one);
+  }
+  std::vector<ProbeTask> tasks;
+  tasks.reserve(roles.relays.size());
+  for (const auto& [relay, key] : roles.relays) tasks.push_back(task_of(context, relay, strangers[relay]));
+  return tasks;
+}
 
 SteadyTime Reporter::reports_due() const {
   const SteadyTime due = cutoff_.expected_close() - outbox_.timeouts.report_slack;
@@ -91,9 +104,7 @@ bool Reporter::has_every_report() const {
 }
 
 ProbePlan Reporter::plan_of(SteadyTime starts, SteadyTime ends) const {
-  ProbePlan plan{context_.network->id, context_.epoch(), starts, ends};
-  for (const auto& [relay, key] : roles_.relays) plan.tasks.push_back(task_of(context_, relay));
-  return plan;
+  return {context_.network->id, context_.epoch(), starts, ends, probe_tasks(context_, roles_)};
 }
 
 void Reporter::shorten_plan() {

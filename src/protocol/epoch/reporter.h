@@ -4,6 +4,8 @@
 
 namespace driftway {
 
+std::vector<ProbeTask> probe_tasks(const Context& context, const Roles& roles);
+
 // Has the node's relays probe, and sees their reports, and those that clients hand in, on their way.
 class Reporter {
  public:
