@@ -6,19 +6,32 @@
 #include <cstdint>
 #include <future>
 #include <system_error>
+#include <utility>
 #include <vector>
 
 namespace driftway {
 
-// While this points at a flag that is set, each loop below that this thread calls throws std::system_error.
-inline thread_local const std::atomic<bool>* loops_are_unwanted = nullptr;
+// While one exists and its flag is set, the loops below throw std::system_error on the thread that made it.
+class StoppedBy {
+ public:
+  explicit StoppedBy(const std::atomic<bool>& flag) : outer_(std::exchange(current_, &flag)) {}
+  StoppedBy(const StoppedBy&) = delete;
+  StoppedBy& operator=(const StoppedBy&) = delete;
+  ~StoppedBy() { current_ = outer_; }
+
+  static const std::atomic<bool>* flag() { return current_; }  // This thread's, or null.
+
+ private:
+  static inline thread_local const std::atomic<bool>* current_ = nullptr;
+  const std::atomic<bool>* outer_;
+};
 
 // Calls work(0) to work(count - 1) on up to `threads` threads, this one among them, and passes on an exception.
 // Under a limit on tasks it goes on with the threads that it gets.
 template <typename Work>
 void in_parallel(std::size_t count, std::size_t threads, const Work& work) {
   std::atomic<std::size_t> next = 0;
-  const auto take_turns = [&, unwanted = loops_are_unwanted] {
+  const auto take_turns = [&, unwanted = StoppedBy::flag()] {
     for (std::size_t index = next++; index < count; index = next++) {
       if (unwanted != nullptr && *unwanted) throw std::system_error(make_error_code(std::errc::operation_canceled));
       work(index);

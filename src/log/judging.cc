@@ -1,19 +1,21 @@
 #include "log/judging.h"
 
+#include "base/parallel.h"
 #include "log/rule_failure.h"
 
 namespace driftway {
 
 Measurements measurements_of(const Context& context, const Body& body) {
   Measurements measurements(context.schedule.partners.size());
-  for (const Part& report : body[Section::kReports]) {
+  for_each_index(body[Section::kReports].size(), [&](std::uint32_t index) {
+    const Part& report = body[Section::kReports][index];
     auto read = body_of<Report>(report.bytes);
     // A program that knows only version 1 means a slow answer by these, which must not be taken for a quick one.
     if (read.signal_under(context.state.rules) == RuleVersion{1} && context.state.rules != RuleVersion{1}) {
       std::ranges::replace_if(read.round_trips, &RoundTrip::is_ipv4_only, RoundTrip{RoundTrip::kSlowest});
     }
     std::ranges::copy(read.round_trips, measurements.begin() + context.schedule.first[report.slot]);
-  }
+  });
   return measurements;
 }
 

@@ -82,9 +82,11 @@ void remember_findings(Roster& roster, const Verdict& verdict, RuleVersion rules
 }
 
 void expire_stated(Roster& roster, const Roster& before, Epoch /*epoch*/) {
-  for (Relay& relay : roster) {
+  for (auto earlier = before.begin(); Relay & relay : roster) {
     if (std::holds_alternative<std::monostate>(relay.stated)) continue;
-    const Entry& was = before[find_relay(before, relay.id()).value().value].entry;
+    earlier = std::ranges::find(earlier, before.end(), relay.id(), &Relay::id);
+    require(earlier != before.end(), "a relay that is new to the roster has findings");
+    const Entry& was = earlier->entry;
     if (was.key != relay.entry.key || was.description.claim != relay.entry.description.claim) relay.stated = {};
   }
 }

@@ -1,3 +1,4 @@
+#include "base/parallel.h"
 #include "protocol/epoch/journal.h"
 #include "tests/lab_sim/scene.h"
 
@@ -80,6 +81,55 @@ TEST(Speculation, IsNotUsedByANodeThatHoldsAnotherReportOfTheSameRelay) {
   EXPECT_EQ(late.counter(0, "forecasts_used"), 2);
   EXPECT_EQ(late.counter(7, "forecasts_made"), 2);
   EXPECT_EQ(late.counter(7, "forecasts_used"), 1);
+}
+
+// Counts the judgings of epoch 2 that a node finishes.
+struct Judgings {
+  explicit Judgings(Machine& node) {
+    RuleBook rules = node.installation.network->rules;
+    rules.versions.back().judge = [this, sound = rules.versions.back().judge](
+                                      const AuditParameters& parameters, std::span<const Auditee> auditees,
+                                      const Draw& draw, const Measurements& measurements, Epoch epoch) {
+      Assessment judged = sound(parameters, auditees, draw, measurements, epoch);
+      for_each_index(1, [&](std::uint32_t) { whole += epoch == Epoch{2} ? 1 : 0; });
+      judged.judge_again = [=, this, kept = std::vector(auditees.begin(), auditees.end()), &parameters,
+                            &draw](const Measurements& others) {
+        ++again;
+        return sound(parameters, kept, draw, others, epoch);
+      };
+      return judged;
+    };
+    node.kill();
+    node.installation.network = std::make_shared<const Network>(node.installation.network->genesis, rules);
+    node.start();
+  }
+
+  int whole = 0;
+  int again = 0;
+};
+
+TEST(Speculation, JudgesALateReportWithWhatTheForecastLaidOut) {
+  LateSender late;
+  const Judgings judgings(late.scene.node(2));
+  late.scene.run_to_close(Seconds{-3});
+  late.scene.node(1).submit(late.report());
+  late.scene.run_epochs(1);
+  EXPECT_EQ(late.scene.last_sealed().block->header.reports, 7);
+  EXPECT_EQ(judgings.whole, 1);
+  EXPECT_EQ(judgings.again, 1);
+}
+
+TEST(Speculation, StopsAForecastThatTheProposalHasOvertaken) {
+  LateSender late;
+  const Judgings judgings(late.scene.node(2));
+  late.scene.node(2).extra_judging_time = Seconds{35};
+  late.scene.run_to_close(Seconds{-3});
+  ASSERT_EQ(late.counter(2, "forecasts_made"), 1);
+  late.scene.node(1).submit(late.report());
+  late.scene.simulation.run_for(Seconds{45});
+  EXPECT_EQ(late.scene.node(2).view().last_complete, Epoch{2});
+  EXPECT_EQ(judgings.whole, 1);
+  EXPECT_EQ(judgings.again, 0);
 }
 
 TEST(Dealing, WaitsForTheEndOfTheProbingAndIsOverBeforeTheClose) {

@@ -55,6 +55,36 @@ TEST(Version6, TheLogCarriesTheRulesDrawWhole) {
             bytes(rule6::draw(subjects, chain.context->state.beacon)));
 }
 
+// A node judges a block again only if it had a forecast, and must sign the same statement either way.
+TEST(Version6, JudgesAgainAsIfForTheFirstTime) {
+  for (const RuleVersion version : {RuleVersion{5}, RuleVersion{6}}) {
+    Chain chain(small_genesis(60, 4, version));
+    for (int epoch = 0; epoch < 3; ++epoch) chain.close();
+    const Context& context = *chain.context;
+    const Measurements first = measurements_of(context, chain.body());
+    const auto bytes = [](const Assessment& all) {
+      return encode(all.complete, all.findings, all.standings, all.vouched);
+    };
+    Random random(Digest{}, "other reports");
+    for (const Measurements& forecast : {first, Measurements(first.size())}) {
+      const JudgeAgain again = judgement_of(context, forecast).judgement.judge_again;
+      ASSERT_TRUE(again);
+      std::set<Bytes> results;
+      for (const std::uint32_t percent : {2, 15, 100, 0, 40}) {
+        Measurements others = first;
+        for (RoundTrip& time : others) {
+          if (random.below(100) < percent)
+            time = percent == 100 ? RoundTrip{} : RoundTrip::of(Microseconds(random.below(90'000)));
+        }
+        const Bytes fresh = bytes(judgement_of(context, others).judgement);
+        EXPECT_EQ(bytes(judgement_of(context, others, again).judgement), fresh) << percent;
+        results.insert(fresh);
+      }
+      EXPECT_EQ(results.size(), 5);
+    }
+  }
+}
+
 // The first six relays have stopped, and stay listed.
 Body body_without_six(const Chain& chain) {
   Body body = chain.body([](std::uint32_t /*seat*/, List& list) { list.reports = list.reports - first_slots(6); });

@@ -1,5 +1,6 @@
 #include "protocol/epoch/speculation.h"
 
+#include "base/parallel.h"
 #include "protocol/common/items.h"
 #include "protocol/epoch/topics.h"
 
@@ -13,6 +14,17 @@ bool matches(Section section, const Bitmap& expected, const Block& block, const 
 }
 
 }  // namespace
+
+// What a judging's thread shares with this one. One that is unwanted ends in an exception, so nothing may read its
+// result.
+struct Speculation::Judging {
+  std::atomic<bool> is_unwanted = false;
+  JudgeAgain judge_again;  // Set by the time that it is done. It is large, so the result does not keep it.
+
+  static void stop(std::shared_ptr<Judging>& judging) {
+    if (judging) std::exchange(judging, {})->is_unwanted = true;
+  }
+};
 
 // One attempt comes soon after the last reports were due, at a random time so that nodes which share a machine take
 // turns. Another takes in late reports, and the last only late dealings.
@@ -45,7 +57,7 @@ void Speculation::advance(const Gossip& gossip) {
   if (expects_more && !outbox_.due(last_report_at_ + outbox_.timeouts.request)) return;
   leads_.pop_back();
   sum_the_pool();
-  // A judging runs to its end, so one that began any later could hold up that of the real block.
+  // One that began any later would take the core from the last reports and the lists, and seldom be right.
   if (outbox_.now.steady < close - outbox_.timeouts.report_slack / 8) judge_the_pool();
 }
 
@@ -53,11 +65,31 @@ void Speculation::judge_the_pool() {
   if (reports_ == pool_.held(kReports)) return;
   reports_ = pool_.held(kReports);
   outbox_.count("forecasts_made");
-  from_pool_.judgement = when_asked([context = context_, body = begin_body(Section::kReports, reports_)]() mutable {
-    const Measurements measurements = measurements_of(*context, std::exchange(body, {}));
-    return judgement_of(*context, measurements);
+  from_pool_.judgement =
+      judge(forecast_, [body = begin_body(Section::kReports, reports_)](const Context& context) mutable {
+        return measurements_of(context, std::exchange(body, {}));
+      });
+  start(from_pool_.judgement, [this, judging = forecast_, began = outbox_.now.steady] {
+    if (judging != forecast_) return;
+    forecast_took_ = outbox_.now.steady - began;
+    if (!judge_again_) judge_again_ = std::move(judging->judge_again);
+    forecast_.reset();
   });
-  start(from_pool_.judgement, [this, began = outbox_.now.steady] { forecast_took_ = outbox_.now.steady - began; });
+}
+
+// It takes the place of another, which it stops.
+std::shared_future<Judged> Speculation::judge(std::shared_ptr<Judging>& place,
+                                              std::function<Measurements(const Context&)> read) {
+  Judging::stop(place);
+  place = std::make_shared<Judging>();
+  return when_asked([context = context_, shared = place, again = judge_again_, read = std::move(read)]() mutable {
+    const std::shared_ptr<Judging> judging = std::move(shared);
+    const StoppedBy stopped(judging->is_unwanted);
+    const Measurements measurements = read(*context);
+    Judged judged = judgement_of(*context, measurements, std::exchange(again, {}));
+    judging->judge_again = std::exchange(judged.judgement.judge_again, {});
+    return judged;
+  });
 }
 
 // A node without a seat has not verified them. If one is malformed the sum fails, and no final block can ask for it.
@@ -96,12 +128,15 @@ void Speculation::start(const std::shared_future<Result>& work, std::function<vo
 void Speculation::prepare(const std::shared_ptr<const Block>& block, const BySection<Bitmap>& pooled) {
   if (block_ && block_->header == block->header) return;
   if (matches(Section::kReports, reports_, *block, pooled)) {
+    Judging::stop(of_block_);
     prepared_.judgement = from_pool_.judgement;
   } else if (!block_ || block_->header.report_root != block->header.report_root) {
     outbox_.count("blocks_judged");
     judging_ends_ = outbox_.now.steady + forecast_took_;
-    prepared_.judgement = when_asked(
-        [context = context_, block] { return judgement_of(*context, measurements_of(*context, block->body)); });
+    if (forecast_) reports_ = {};
+    Judging::stop(forecast_);
+    prepared_.judgement =
+        judge(of_block_, [block](const Context& context) { return measurements_of(context, block->body); });
   }
   prepared_.summed_dealings = matches(Section::kDealings, dealings_, *block, pooled)
                                   ? from_pool_.summed_dealings
@@ -125,6 +160,8 @@ Precomputed Speculation::results_for(const std::shared_ptr<const Block>& block, 
   if (matches(Section::kReports, reports_, *block, pooled)) outbox_.count("forecasts_used");
   prepare(block, pooled);
   from_pool_ = {};
+  forecast_ = of_block_ = nullptr;
+  judge_again_ = {};
   return std::exchange(prepared_, {});
 }
 

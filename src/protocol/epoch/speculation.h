@@ -1,7 +1,7 @@
 // Does the slow part of sealing before there is a block. The reports and dealings are all in well before the close, so
 // the block usually holds just what the pool does. The result is used only if the final block has the very same bytes,
 // so a wrong one costs processor time and nothing else. Any relay can make it wrong, so a member does the work again
-// for a proposed block while the votes travel.
+// for a proposed block while the votes travel. It then stops any judging of other reports that is still under way.
 #pragma once
 
 #include <future>
@@ -41,6 +41,8 @@ class Speculation {
 
  private:
   void prepare(const std::shared_ptr<const Block>& block, const BySection<Bitmap>& pooled);
+  struct Judging;
+  std::shared_future<Judged> judge(std::shared_ptr<Judging>& place, std::function<Measurements(const Context&)> read);
   void judge_the_pool();
   void sum_the_pool();
   Body begin_body(Section section, const Bitmap& slots);
@@ -62,8 +64,11 @@ class Speculation {
   Bitmap reports_;  // What `from_pool_` rests on.
   Bitmap dealings_;
   Precomputed from_pool_;
+  std::shared_ptr<Judging> forecast_;   // Null once it is done.
+  JudgeAgain judge_again_;              // From the first forecast that was done.
   std::shared_ptr<const Block> block_;  // What `prepared_` rests on.
   Precomputed prepared_;
+  std::shared_ptr<Judging> of_block_;  // Null if the forecast serves.
   int proposals_prepared_ = 0;
   Milliseconds forecast_took_{};
   SteadyTime judging_ends_;
