@@ -41,6 +41,22 @@ TEST(Parallel, PassesOnWhatAnyThreadThrows) {
   }
 }
 
+TEST(Parallel, EveryThreadOfALoopStopsOnceItIsUnwanted) {
+  std::atomic<bool> is_unwanted = false;
+  std::atomic<int> calls = 0;
+  const auto work = [&](std::size_t /*index*/) {
+    is_unwanted = true;
+    ++calls;
+  };
+  {
+    const StoppedBy stopped(is_unwanted);
+    EXPECT_THROW(in_parallel(100, 3, work), std::system_error);
+  }
+  EXPECT_LE(calls.exchange(0), 3);
+  in_parallel(100, 3, work);
+  EXPECT_EQ(calls, 100);
+}
+
 [[noreturn]] void exit_with_calls_made_where_no_thread_can_start() {
   constexpr uid_t kNobody = 65534;
   std::ignore = setuid(kNobody);  // Root is exempt from the limit.
