@@ -51,6 +51,7 @@ void time_steps(std::uint32_t relays, RuleVersion rules) {
   const Bytes packed = timed("pack it", [&] { return pack_value({Table::kBlock}, encoded); });
   const Measurements measurements = timed("read the reports", [&] { return measurements_of(context, block.body); });
   const Assessment judgement = timed("judge", [&] { return judgement_of(context, measurements).judgement; });
+  timed("judge again", [&] { return judgement_of(context, measurements, judgement.judge_again).judgement; });
   const Ruling ruling = timed("make verdict and state", [&] { return rule_on(context, block, judgement); });
   timed("hash the verdict", [&] { return verdict_hash(ruling.verdict); });
   const State next = timed("conclude", [&] { return conclude(context, block.header, ruling, {}).next; });

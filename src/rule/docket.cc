@@ -36,7 +36,7 @@ Docket::Docket(const LatencyModel& model, std::span<const Subject> roster, const
   }
   in_batches(roster.size(), [&](std::uint32_t first, std::uint32_t end) {
     std::vector<Place> places(roster.size(), kNowhere);
-    for (std::uint32_t relay = first; relay < end; ++relay) lay_out(relay, places);
+    in_turn(first, end, [&](std::uint32_t relay) { lay_out(relay, places); });
   });
   join_the_ends();
 }

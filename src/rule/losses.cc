@@ -90,15 +90,18 @@ int Losses::find_lateness(std::uint32_t relay) const {
 void Losses::count_in_town(std::uint32_t relay, std::span<const Footing> footings) {
   int kept = 0;
   int lost = 0;
+  LossCount reported;
   for (const Timing timing : evidence_.timings_of(relay, kAroundTown)) {
-    if (!timing.in_town() || evidence_.bar(timing.partner)) continue;
+    if (!timing.in_town() || !was_quick(timing) || evidence_.bar(timing.partner)) continue;
     LossCount both;
-    for (const RoundTrip report : {timing.theirs, timing.own}) add(relay, timing, report, both);
+    add(relay, timing, timing.own, both);
+    if (!footings[timing.partner].estranged)
+      reported = {reported.kept + both.kept, reported.slow + both.slow, reported.silent + both.silent};
+    add(relay, timing, timing.theirs, both);
     kept += both.kept > 0 ? 1 : 0;
     lost += both.lost() > 0 ? 1 : 0;
-    if (evidence_.may_speak(relay) && !footings[timing.partner].estranged)
-      add(relay, timing, timing.own, reported_[relay]);
   }
+  if (evidence_.may_speak(relay)) reported_[relay] = reported;
   shares_[relay] = share_of(lost, kept);
 }
 

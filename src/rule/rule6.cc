@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/widest.h"
 #include "rule/findings.h"
 #include "rule/panels.h"
 
@@ -10,7 +11,8 @@ namespace driftway::rule6 {
 // Each relay counts only by its own report, so nobody who is dead or silent takes another's away. Half of the roster is
 // few enough that the colluders have no veto, and so many that they are under a third of those heard. Colluders have
 // time to ask all their partners, so for that the honest must ask two fifths of theirs.
-bool is_complete(const Schedule& schedule, const Measurements& measurements, std::span<const Subject> subjects) {
+DRIFTWAY_WIDEST bool is_complete(const Schedule& schedule, const Measurements& measurements,
+                                 std::span<const Subject> subjects) {
   const std::size_t relays = schedule.first.size() - 1;
   std::size_t expected = 0;
   std::size_t measured = 0;
@@ -18,8 +20,8 @@ bool is_complete(const Schedule& schedule, const Measurements& measurements, std
     if (!subjects.empty() && !subjects[relay.value].is_expected) continue;
     ++expected;
     const auto own = schedule.part_of(measurements, relay);
-    const auto answers = std::ranges::count_if(own, &RoundTrip::answered);
-    const auto asked = std::ranges::count_if(own, &RoundTrip::asked);
+    const auto answers = std::ranges::count_if(own, [](RoundTrip time) { return time.answered(); });
+    const auto asked = std::ranges::count_if(own, [](RoundTrip time) { return time.asked(); });
     measured += answers > 0 && 4 * answers >= std::ssize(own) && 5 * asked >= 2 * std::ssize(own) ? 1 : 0;
   }
   return relays == 1 || 2 * measured > expected;
