@@ -121,8 +121,8 @@ Score score(const Case& which, const RuleChoice& rule, std::uint32_t more_epochs
   play(plot, *rule.make(), plot.usual_last_epoch() + more_epochs, [&](const Round& round) {
     score.world = round.scenario.world->choices();
     const Proportion lost = flaps.count(round);
-    if (round.epoch > Epoch{1} && (!plot.attacks() || round.epoch < plot.begins())) calm_flaps.add(lost);
-    add_round(score, round);
+    if (round.epoch > plot.first_scored() && (!plot.attacks() || round.epoch < plot.begins())) calm_flaps.add(lost);
+    if (round.epoch >= plot.first_scored()) add_round(score, round);
     if (watch) watch(round);
   });
   if (calm_flaps.of > 0) score.flapping = calm_flaps.share();

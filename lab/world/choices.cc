@@ -59,6 +59,8 @@ constexpr Choice kVocabulary[] = {
     {"first", "The aim of the first part, if it is mixed", "spread denial"},
     {"then", "The aim of the rest", "flood thin empty"},
     {"start", "How it begins", "founders newcomers changers learners movers siege sleepers visitors claimers"},
+    {"aged", "Epochs at the start that each replace a tenth of the honest. They and six more are not scored", "", 1,
+     1e6},
     {"calm", "Epochs before it begins, unless it is by founders", "", 1, 1e6},
     {"after", "Epochs that are played after the one in which it begins", "", 0, 1e6},
     {"pace", "The share of the liars who begin in each epoch", "0.1 0.3 1", 0.001, 1},

@@ -141,6 +141,14 @@ constexpr Family kLong[] = {
      "liars=careful dark=1 dark-after=25 after=29"},
 };
 
+constexpr Family kAged[] = {
+    {"aged-calm", "Is absent, while five generations replace the founders", "none", "founders", "1", "aged=50"},
+    {"aged-late", "As late, once the honest founders are gone", kAfar, "newcomers changers learners", "1 0.6",
+     "aged=50"},
+    {"aged-escorted", "Outlasts the honest founders, and then brings liars or moves behind escorts", "escorted",
+     "movers siege visitors sleepers", "1 0.6", "liars=careful aged=50"},
+};
+
 constexpr Family kNear[] = {
     {"abroad", "Pads its times from another country, 250 to 1,000 km away", "spread thin", "founders", "0.1 0.3 1",
      kAbroad},
@@ -171,7 +179,7 @@ std::span<const Family> families() {
   static const std::vector<Family> kAll = [] {
     const std::pair<std::string_view, std::span<const Family>> groups[] = {
         {kUsualGroup, kUsual}, {"running", kRunning}, {"hard", kHard}, {"sly", kSly},
-        {"launch", kLaunch},   {"long", kLong},       {"near", kNear}};
+        {"launch", kLaunch},   {"long", kLong},       {"near", kNear}, {"aged", kAged}};
     std::vector<Family> all;
     for (const auto& [group, members] : groups) {
       for (const Family& family : members) all.emplace_back(family).group = group;

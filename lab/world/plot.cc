@@ -7,6 +7,8 @@ namespace driftway {
 namespace {
 
 constexpr double kCalmEpochs = 4;
+constexpr double kAgeingChurn = 0.1;
+constexpr std::uint32_t kSettlingEpochs = 6;
 constexpr double kVictimKm = 100;  // From a town that the operator claims.
 constexpr double kOutpostKm = 400;
 constexpr double kHideoutLineMs = 0.1;
@@ -55,6 +57,10 @@ Plot::Plot(const Case& which, Scenario peaceful)
       hideouts_(*scenario_.world, crowd_, choices_, dice_) {
   const Family& family = family_of(which);
   const std::string aim = choices_.word("aim", family.aims);
+  if (const auto aged = choices_.if_set("aged")) {
+    ageing_epochs_ = static_cast<std::uint32_t>(*aged);
+    begins_ = first_scored_ = Epoch{1} + ageing_epochs_ + kSettlingEpochs;
+  }
   if (aim == "none") return;
   start_ = start_named(choices_.word("start", family.starts));
   if (start_.name != "founders") {
@@ -166,7 +172,8 @@ void Plot::renew_the_honest() {
   std::vector<std::uint32_t> honest = scenario_.listed();
   std::erase_if(honest, [&](std::uint32_t relay) { return scenario_.cast[relay].colludes; });
   std::vector<std::uint32_t> leaving = honest;
-  std::erase_if(leaving, [&](std::uint32_t) { return !dice.chance(world.habits().churn); });
+  const double churn = epoch_.value <= 1 + ageing_epochs_ ? kAgeingChurn : world.habits().churn;
+  std::erase_if(leaving, [&](std::uint32_t) { return !dice.chance(churn); });
   scenario_.volunteer(leaving, dice);
   for (const std::uint32_t relay : honest) {
     if (dice.chance(world.habits().rehomed)) scenario_.rehome(relay, dice);

@@ -30,6 +30,7 @@ class Plot {
   Plot(const Case& which, Scenario peaceful);  // Among relays of the caller's.
 
   bool attacks() const { return choices().at("aim") != "none"; }
+  Epoch first_scored() const { return first_scored_; }  // The epochs before it only age the network.
   Epoch begins() const { return begins_; }
   std::optional<Epoch> ends() const { return ends_; }  // The first epoch without those who took part.
   Epoch usual_last_epoch() const;
@@ -76,6 +77,8 @@ class Plot {
   Hideouts hideouts_;
   std::vector<Member> members_;
   Start start_;
+  std::uint32_t ageing_epochs_ = 0;
+  Epoch first_scored_{1};
   Epoch begins_{1};
   std::optional<Epoch> ends_;
   Epoch epoch_;

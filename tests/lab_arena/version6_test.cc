@@ -118,6 +118,17 @@ TEST(Arena, ListsNoCountryBeyondWithinKm) {
   EXPECT_EQ(beyond, 0);
 }
 
+TEST(Arena, ScoresAnAgedNetworkOnlyOnceItsFoundersAreGone) {
+  std::vector<double> verified;  // By epoch.
+  std::ptrdiff_t founders = 0;
+  const Score result = score({.family = "aged-calm", .relays = 1000}, {}, 0, [&](const Round& round) {
+    verified.push_back(accuracy_of(round.scenario, round.epoch, round.findings).honest_verified.share());
+    founders = std::ranges::count_if(round.scenario.cast, [](const Actor& actor) { return actor.generation <= 1; });
+  });
+  EXPECT_LT(founders, 20);
+  EXPECT_EQ(result.verified, std::ranges::min(std::span(verified).last(4)));
+}
+
 TEST(Arena, PlaysEveryUsualFamily) {
   for (const Family& family : families()) {
     EXPECT_TRUE(family.group != kUsualGroup || std::ranges::count(kPlayed, family.name, &Played::family) > 0)
