@@ -4,7 +4,9 @@ Status: open
 
 - **Found by a model,** as the price of [making a town's few locals count](../rule-6.md).
 - **How it shows.** One to three founders claim a remote town of up to 90 honest witnesses from a far host, or leave it, or slander it. If other towns cannot tell, the honest are `contested` for as long as that lasts, and for up to a day more if the liars then fall silent.
-  So can a fault with no attacker, in which a few relays become slow with their own town alone. If 1% of all relays get such a detour of 25 ms, 93% of the others are verified, where version 5 kept 98%. Colluders who ignore every relay of many small countries leave 88 to 91% of the network verified, where version 5 left 96%.
+  So can a fault with no attacker, in which a few relays become slow with their own town alone. If 1% of all relays get such a detour of 25 ms, 97.4% of the others keep their proofs, where 98.3% had them. Colluders who ignore every relay of many small countries leave 88 to 91% of the network verified, where version 5 left 96%.
 - **Cause.** It is the twin of a town whose one to three honest witnesses are outnumbered by liars on a far host. Version 5 believed the majority in both worlds, and accepted 40% of such liars. Version 6 refuses in both.
 - **Tried.** Believing the side that other towns place as a group let slandering escorts carry in a quarter of their movers. The objector must already have its town's times with the rest of the world, and be no more changed than its town.
+- **Mended in part.** Those detours used to leave 93.3%. A juror who has lost its town now weighs less when the large towns have many such relays. `TorLike.CommonDetoursCostMiddlingTownsFewProofs` shows it.
+  The cost: colluders who spend 1.25% of the large towns' keys on that can hold a town with 21 keys for each local, where they needed 91. Detours of 0.3% still cost a point, and a cut between 5% of the near providers 3 to 8.
 - **Tests.** `tests/attacks/version6/known_bugs_test.cc` lists them under this name, and `tests/lab_arena/version6_test.cc` has `thin` and `shunning`.

@@ -21,6 +21,8 @@ constexpr int kSomewhatLate = 60;
 // loss.
 constexpr std::uint32_t kWeakJuror = 30;
 constexpr std::uint32_t kStrongJuror = 90;
+constexpr std::uint32_t kCommonJuror = 20;
+constexpr std::uint32_t kLargeTown = 60;
 constexpr Ticks kLeastGap = 18 * kMs;
 constexpr Ticks kWideGap = 30 * kMs;
 constexpr int kMostQuickPercent = 5;  // One colluder who is really there must not end a dissent.
@@ -197,6 +199,23 @@ class Jury {
     });
   }
 
+  // A detour inside a town bereaves a relay too, and the large towns show how common that is in this hour. A town sits
+  // if it has four times their median share. Colluders can raise that, but not past one in kCommonJuror.
+  std::uint32_t weight_of_the_bereft() const {
+    const std::vector bereft =
+        count_witnesses(evidence_, [&](std::uint32_t relay) { return seats_[relay] == Seat::kBereft; });
+    std::vector<std::uint32_t> weights;  // By witness.
+    int large_towns = 0;
+    for (std::size_t town = 0; town < towns_.size(); ++town) {
+      const std::uint32_t witnesses = towns_[town].witnesses;
+      if (witnesses < kLargeTown) continue;
+      ++large_towns;
+      weights.insert(weights.end(), witnesses, bereft[town] == 0 ? kStrongJuror : witnesses / (4 * bereft[town]));
+    }
+    if (large_towns < 3) return kStrongJuror;
+    return std::clamp(scoring::quantile(std::move(weights), 2).value(), kCommonJuror, kStrongJuror);
+  }
+
   // Colluders could seat a juror in every town, so a town must have twice the share of the usual one.
   void open_sittings() {
     const std::vector quarrelling = count_witnesses(evidence_, [&](std::uint32_t relay) {
@@ -209,13 +228,14 @@ class Jury {
     std::ranges::sort(shares);
     const std::uint64_t unusual = shares.size() < 3 ? 0 : 2 * shares[(shares.size() - 1) / 2];
 
+    const std::uint32_t bereft = weight_of_the_bereft();
     std::vector<std::uint64_t> jurors(towns_.size());
     std::vector<std::uint64_t> weights(towns_.size());
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
       if (seats_[relay] == Seat::kNone) continue;
-      const bool is_weak = seats_[relay] == Seat::kDissenting && footings_[relay].gap < kWideGap;
+      const std::uint32_t dissenting = footings_[relay].gap < kWideGap ? kWeakJuror : kStrongJuror;
       ++jurors[evidence_.town_of(relay)];
-      weights[evidence_.town_of(relay)] += is_weak ? kWeakJuror : kStrongJuror;
+      weights[evidence_.town_of(relay)] += seats_[relay] == Seat::kDissenting ? dissenting : bereft;
     }
     for (std::size_t number = 0; Town & town : towns_) {
       town.sits = could_collude(town.main_party, evidence_) && weights[number] >= town.witnesses &&

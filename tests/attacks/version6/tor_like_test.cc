@@ -176,6 +176,26 @@ TEST(TorLike, OutlivesItsFounders) {
   KNOWN_BUG("turnover-wears-the-verdict-down", world.share_verified(honest) >= kLeastHonestVerified);
 }
 
+// Nobody attacks. One relay in fifty begins to reach its own town by a detour, and so looks like the last local of a
+// town that has moved away.
+TEST(TorLike, CommonDetoursCostMiddlingTownsFewProofs) {
+  TorLike world;
+  const Relays honest = world.add_volunteers();
+  const auto has_detour = [](std::uint32_t relay) { return relay % 50 == 0; };
+  for (int epoch = 0; epoch < 3; ++epoch) world.play();
+  world.play([&](std::uint32_t from, std::uint32_t to, double real_ms) {
+    const bool is_local = world.km(world.host_of(from), world.host_of(to)) < 100;
+    return real_ms + (is_local && (has_detour(from) || has_detour(to)) ? 25 : 0);
+  });
+  Proportion proved;
+  for (const std::uint32_t relay : honest) {
+    if (!has_detour(relay) && world.honest_within(world.host_of(relay), 30) > 50)
+      proved.count(world.network.subjects[relay].standing.record.proof_left > 0);
+  }
+  ASSERT_GT(proved.of, 400);
+  EXPECT_GE(proved.share(), 0.87);
+}
+
 // Nobody attacks. Three American towns have two ninths of the relays, and routes take 22 ms for each 1,000 km.
 TEST(TorLike, AnHonestContinentWithFewTownsIsVerified) {
   constexpr std::array<std::pair<Position, std::uint32_t>, 14> kRelaysIn9000 = {{
