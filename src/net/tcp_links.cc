@@ -1,5 +1,5 @@
-// One thread serves every link, and all state but the counters belongs to it. A link reads one buffer at a turn, and
-// only when the receiver has room for more of its messages.
+// One thread serves every link, and all state but the counters and `consumed_` belongs to it. A link reads one buffer
+// at a turn, and only when the receiver has room for more of its messages.
 #include "net/tcp_links.h"
 
 #include <netinet/tcp.h>
@@ -7,6 +7,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <deque>
+#include <mutex>
+#include <set>
 #include <thread>
 #include <unordered_map>
 
@@ -98,8 +100,11 @@ class TcpLinks final : public Links {
       if (const LinkPointer link = find(id)) drop(link);
     });
   }
+  // Waking this thread costs more than a short message does, so it waits for the next read unless one is held up.
   void consumed(LinkId id) override {
-    asio::post(context_, [this, id] { release(id); });
+    const std::lock_guard lock(consumed_mutex_);
+    consumed_.push_back(id);
+    if (is_held_up_ && consumed_.size() == 1) asio::post(context_, [this] { release_consumed(); });
   }
 
   std::map<std::string, std::uint64_t> counters() const override {
@@ -171,16 +176,21 @@ class TcpLinks final : public Links {
     while (!link->queue.empty()) dequeue(*link);
     if (!link->unconsumed.empty()) draining_.emplace(link->id, link);
     links_.erase(link->id);
+    held_up_.erase(link->id);
     handler_->closed(link->id);
   }
 
   // An open link is always in one of three states: paused, in `waiting_`, or waiting for its socket.
   void hand_over(const LinkPointer& link) {
+    held_up_.erase(link->id);
     while (link->open) {
       link->paused = link->unconsumed.size() >= options_.read_ahead_messages ||
                      link->unconsumed_bytes >= options_.read_ahead_bytes;
-      if (link->paused) return link->unfinished_since.reset();
-      if (unconsumed_bytes_ >= options_.all_read_ahead_bytes) return wait_for_room(link);
+      if (link->paused) return hold_up(*link);
+      if (unconsumed_bytes_ >= options_.all_read_ahead_bytes) {
+        waiting_.push_back(link->id);
+        return hold_up(*link);
+      }
 
       std::optional<Bytes> message;
       try {
@@ -202,12 +212,22 @@ class TcpLinks final : public Links {
     }
   }
 
-  void wait_for_room(const LinkPointer& link) {
-    link->unfinished_since.reset();
-    waiting_.push_back(link->id);
+  void hold_up(Link& link) {
+    link.unfinished_since.reset();
+    held_up_.insert(link.id);
+    if (!is_held_up_.exchange(true)) asio::post(context_, [this] { release_consumed(); });
+  }
+
+  void release_consumed() {
+    std::unique_lock lock(consumed_mutex_);
+    const std::vector<LinkId> ids = std::exchange(consumed_, {});
+    lock.unlock();
+    for (const LinkId id : ids) release(id);
+    is_held_up_ = !held_up_.empty();
   }
 
   void read(const LinkPointer& link) {
+    release_consumed();
     if (!link->open) return;
     ErrorCode failure;
     const std::size_t size = link->socket.read_some(asio::buffer(scratch_), failure);
@@ -321,12 +341,17 @@ class TcpLinks final : public Links {
   std::map<LinkId, LinkPointer> links_;
   std::map<LinkId, LinkPointer> draining_;  // Closed, with messages that still count against the read-ahead.
   std::deque<LinkId> waiting_;              // For room in the read-ahead of all links, first come first served.
+  std::set<LinkId> held_up_;                // Those, and the paused.
   Acceptor::Ticket dial_tickets_ = std::make_shared<char>();  // Each dialled link holds a copy.
   std::unordered_map<const Bytes*, std::size_t> queued_copies_;
   std::size_t queued_bytes_ = 0;
   std::size_t unconsumed_bytes_ = 0;
   std::size_t unfinished_bytes_ = 0;
   std::array<std::uint8_t, kReadBytes> scratch_{};
+
+  std::mutex consumed_mutex_;
+  std::vector<LinkId> consumed_;  // One entry for each message that has yet to be released.
+  std::atomic<bool> is_held_up_ = false;
 
   std::atomic<std::uint64_t> bytes_sent_ = 0;
   std::atomic<std::uint64_t> bytes_received_ = 0;
