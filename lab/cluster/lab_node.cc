@@ -93,7 +93,7 @@ bool is_withheld_by_staller(const Send& send) {
          std::holds_alternative<Pieces>(message) || std::holds_alternative<Decision>(message) ||
          std::holds_alternative<Sealed>(message) || std::holds_alternative<ShortOutline>(message) ||
          std::holds_alternative<ShortLists>(message) || std::holds_alternative<PackedLists>(message) ||
-         std::holds_alternative<BlockLists>(message);
+         std::holds_alternative<BlockLists>(message) || std::holds_alternative<TightOutline>(message);
 }
 
 // A report that differs by the least time that its encoding can show, signed afresh for each relay of this machine.

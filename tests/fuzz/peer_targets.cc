@@ -105,6 +105,7 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         const Digest block = outline->header.hash();
         sample.emplace_back(moment, HavePieces{block, pieces_of(*outline)});
         sample.emplace_back(moment, ShortOutline{*outline});
+        sample.emplace_back(moment, TightOutline{outline->header});
       }
       if (items != nullptr && items->topic.kind == Kind::kList) {
         sample.emplace_back(moment, shortened(items->epoch, items->parts));

@@ -56,6 +56,23 @@ TEST(ShortOutline, HoldsOnlyTheDifferenceFromTheLeadersList) {
   EXPECT_EQ(toggled_by(longest_list(0), sent).slots[Section::kReports], reports);
 }
 
+TEST(TightOutline, LeavesOutTheReportsAndChangesOfTheLeadersList) {
+  Outline outline;
+  List list{.reports = kRelays, .is_tight = true};
+  for (std::uint32_t slot = 0; slot < 9000; slot += 3 + slot % 7) list.changes.push_back({slot, 5});
+  outline.slots[Section::kReports] = kRelays;
+  outline.slots[Section::kReports].add(2);
+  outline.slots[Section::kChanges] = list.changed_slots();
+  outline.slots[Section::kChanges].remove(0);
+  outline.slots[Section::kLists] = every_other_of(256);
+  Pool pool;
+  pool.add({Kind::kList}, {7, encode(list, Signature{})});
+  const Bytes sent = encode(shortest_form_of(outline, {7}, pool));
+  EXPECT_LT(sent.size(), encode(outline.header).size() + 64);
+  EXPECT_EQ(encode(outline_in(decode<Message>(sent), pool).value()), encode(outline));
+  EXPECT_FALSE(outline_in(decode<Message>(sent), Pool{}));
+}
+
 }  // namespace
 }  // namespace largest_messages_test
 }  // namespace driftway

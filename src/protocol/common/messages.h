@@ -411,6 +411,11 @@ struct CatalogueNames {
   Epoch epoch;
   std::vector<ChangeName> names;
 };
+struct TightOutline {  // A ShortOutline in about half the bytes, which its leader pays for each member.
+  Header header;
+  BySection<TightSet> slots;
+  Seat leader;
+};
 struct BlockLists {  // Ahead of a block's outline, for a node that has no lists.
   Digest block;
   Bytes frame;  // Of zstd.
@@ -434,6 +439,6 @@ using Message =
                  Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Retired<27>,
                  GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists, ShortOutline, Endorsements,
                  Restarted, GetRestart, RestartPage, GetStance, Stance, client::RefreshFile, HaveTable, PackedLists,
-                 GetCatalogue, CatalogueNames, BlockLists>;
+                 GetCatalogue, CatalogueNames, BlockLists, TightOutline>;
 
 }  // namespace driftway

@@ -151,9 +151,8 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
     unpacker_.on_request(link, *request);
   } else if (const auto* catalogue = std::get_if<CatalogueNames>(&message)) {
     on_expanded(unpacker_.on_catalogue(link, *catalogue), link);
-  } else if (const auto* pushed = std::get_if<ShortOutline>(&message)) {
-    const Part* list = pool_.find({Kind::kList}, pushed->leader.value);
-    if (list != nullptr) on_pushed(link, toggled_by(*list, pushed->outline));
+  } else if (const std::optional<Outline> pushed = outline_in(message, pool_)) {
+    on_pushed(link, *pushed);
   } else if (const auto* decision = std::get_if<Decision>(&message)) {
     if (finalization_ || decision->header.epoch != context.epoch()) return;
     decision->check(context.network->id, context.keys);

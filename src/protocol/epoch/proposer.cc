@@ -10,7 +10,7 @@
 namespace driftway {
 namespace {
 
-constexpr Milliseconds kBetweenTriesToPropose{50};
+constexpr Milliseconds kLeastBetweenTries{10};
 constexpr std::size_t kLeastPercentSaved = 95;  // Of the leader's reports. A few always come just at the cutoff.
 // By then, what a list names and nobody has delivered may have gone with its member's disk.
 constexpr View kGivesUpOnMissingFrom{3};
@@ -27,8 +27,11 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
   const auto leader = roles_.seats.find(context_.leader(view));
   if (leader == roles_.seats.end() || pool_.held(kProposals).has(view.value)) return;
   const std::optional<Consensus::Mandate> mandate = consensus.mandate();
-  // A step cannot see how long it takes, so the pause counts from the next. However slow a try is, others get a turn.
-  if (std::exchange(has_just_tried_, false)) propose_at_ = outbox_.now.steady + kBetweenTriesToPropose;
+  // Only the next step can see how long a try took. However slow it was, other work then gets as long.
+  if (const std::optional<SteadyTime> tried_at = std::exchange(tried_at_, {})) {
+    const Milliseconds taken = outbox_.now.steady - *tried_at;
+    propose_at_ = outbox_.now.steady + std::clamp(taken, kLeastBetweenTries, outbox_.timeouts.hedge);
+  }
   if (!mandate || !outbox_.due(propose_at_)) return;
 
   std::optional<Digest> block = mandate->block;
@@ -38,7 +41,7 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
   } else if (std::optional<Block> made = block_from_pool(view, has_waited)) {
     block = candidates_.hold(std::move(*made));
   } else {
-    has_just_tried_ = true;
+    tried_at_ = outbox_.now.steady;
     outbox_.due(outbox_.now.steady + Milliseconds{1});
     return;
   }

@@ -67,7 +67,7 @@ class Proposer {
   Bitmap bloated_;
   std::optional<Draft> draft_;
   SteadyTime propose_at_;
-  bool has_just_tried_ = false;
+  std::optional<SteadyTime> tried_at_;
 };
 
 }  // namespace driftway

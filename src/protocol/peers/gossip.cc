@@ -194,9 +194,7 @@ std::vector<LinkId> Gossip::members() const {
 }
 
 void Gossip::push_to_members(const Outline& outline, Seat leader) const {
-  const Part* list = pool_.find({Kind::kList}, leader.value);
-  const bool is_long = list != nullptr && is_worth_shortening({*list});
-  outbox_.send(members(), is_long ? Message(ShortOutline{toggled_by(*list, outline), leader}) : Message(outline));
+  outbox_.send(members(), shortest_form_of(outline, leader, pool_));
 }
 
 void Gossip::push_to_members(Topic topic, std::vector<Part> parts) {

@@ -101,6 +101,30 @@ Outline toggled_by(const Part& list, Outline outline) {
   return outline;
 }
 
+Message shortest_form_of(const Outline& outline, Seat leader, const Pool& pool) {
+  const Part* list = pool.find(kListTopic, leader.value);
+  if (list == nullptr || !is_worth_shortening({*list})) return outline;
+  const Outline toggled = toggled_by(*list, outline);
+  if (!body_of<List>(list->bytes).is_tight) return ShortOutline{toggled, leader};
+  TightOutline tight{.header = outline.header, .leader = leader};
+  for (const Section section : kSections) tight.slots[section] = {toggled.slots[section]};
+  return tight;
+}
+
+std::optional<Outline> outline_in(const Message& message, const Pool& pool) {
+  ShortOutline pushed;
+  if (const auto* tight = std::get_if<TightOutline>(&message)) {
+    pushed = {{tight->header}, tight->leader};
+    for (const Section section : kSections) pushed.outline.slots[section] = tight->slots[section].set;
+  } else if (const auto* loose = std::get_if<ShortOutline>(&message)) {
+    pushed = *loose;
+  } else {
+    return std::nullopt;
+  }
+  const Part* list = pool.find(kListTopic, pushed.leader.value);
+  return list == nullptr ? std::nullopt : std::optional(toggled_by(*list, std::move(pushed.outline)));
+}
+
 std::vector<Part> ListExpander::on_short_lists(LinkId link, const ShortLists& message) {
   std::vector<Part> whole;
   Bitmap wanted;

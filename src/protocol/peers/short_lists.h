@@ -21,6 +21,9 @@ std::vector<Part> expanded(const BlockLists& of_a_block, std::size_t seats, std:
 
 // Turns an outline into that of a ShortOutline, and back.
 Outline toggled_by(const Part& list, Outline outline);
+Message shortest_form_of(const Outline& outline, Seat leader, const Pool& pool);
+// Empty unless the message is such a form, and the pool has its leader's list.
+std::optional<Outline> outline_in(const Message& message, const Pool& pool);
 
 // Short lists that wait for their holdings.
 class ListExpander {

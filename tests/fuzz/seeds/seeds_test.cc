@@ -61,7 +61,8 @@ TEST(Fuzz, TheHistoryHasEveryKindOfMessageAndTheForgerSignsAsTheNodesDo) {
       Message{Retired<27>{}}.index(),  Message{Retired<10>{}}.index(),    Message{HavePieces{}}.index(),
       Message{ShortLists{}}.index(),   Message{ShortOutline{}}.index(),   Message{GetStance{}}.index(),
       Message{Stance{}}.index(),       Message{Parts{}}.index(),          Message{PackedLists{}}.index(),
-      Message{GetCatalogue{}}.index(), Message{CatalogueNames{}}.index(), Message{BlockLists{}}.index()};
+      Message{GetCatalogue{}}.index(), Message{CatalogueNames{}}.index(), Message{BlockLists{}}.index(),
+      Message{TightOutline{}}.index()};
   std::set<Kind> items;
   for (const Life& life : History::get().lives) {
     for (const TimedEvent& timed : life.events) {
