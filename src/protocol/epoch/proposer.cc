@@ -12,6 +12,7 @@ namespace {
 
 constexpr Milliseconds kLeastBetweenTries{10};
 constexpr std::size_t kLeastPercentSaved = 95;  // Of the leader's reports. A few always come just at the cutoff.
+constexpr std::size_t kBytesThatBloatNoList = 1200;
 // By then, what a list names and nobody has delivered may have gone with its member's disk.
 constexpr View kGivesUpOnMissingFrom{3};
 
@@ -51,19 +52,29 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
                      {publisher_.sign(*leader->second, Purpose::kProposal, view.value, Proposal{view, *block})});
 }
 
+// It needs a quorum's, so that the median is no longer than some honest list.
 void Proposer::weigh_new_lists() {
-  for (const std::uint32_t seat : pool_.held({Kind::kList}).members()) {
-    if (reports_named_by_.contains(seat)) continue;
-    auto list = body_of<List>(pool_.find({Kind::kList}, seat)->bytes);
-    reports_named_by_[seat] = list.reports.count();
-    if (list.is_tight && gossip_.list_forms().unknown_tags_in(std::move(list)) > kFewTags) bloated_.add(seat);
+  const Bitmap& held = pool_.held({Kind::kList});
+  if (weights_.size() == held.count()) return;
+  std::vector<std::size_t> sizes;
+  for (const std::uint32_t seat : held.members()) {
+    if (!weights_.contains(seat)) {
+      const Part& list = *pool_.find({Kind::kList}, seat);
+      weights_[seat] = {body_of<List>(list.bytes).reports.count(), gossip_.list_forms().packed_size(list)};
+    }
+    sizes.push_back(weights_.at(seat).packed_bytes);
+  }
+  std::ranges::sort(sizes);
+  bloated_ = {};
+  for (const auto& [seat, weight] : weights_) {
+    if (weight.packed_bytes > 2 * sizes[sizes.size() / 2] + kBytesThatBloatNoList) bloated_.add(seat);
   }
 }
 
 // The fullest lists refuse the fewest reports.
 std::vector<Part> Proposer::fullest_quorum_of_lists(View view) const {
   std::multimap<std::tuple<bool, std::size_t, bool, std::size_t>, std::uint32_t, std::greater<>> by_worth;
-  for (const auto& [seat, reports] : reports_named_by_) {
+  for (const auto& [seat, weight] : weights_) {
     bool is_usable = true;
     std::size_t lacking = 0;
     if (view >= kGivesUpOnMissingFrom) {
@@ -71,7 +82,7 @@ std::vector<Part> Proposer::fullest_quorum_of_lists(View view) const {
       is_usable = !lacks_any_of(pool_, list);
       lacking = change_supply_.lacking_of(list);
     }
-    by_worth.emplace(std::tuple(is_usable, SIZE_MAX - lacking, !bloated_.has(seat), reports), seat);
+    by_worth.emplace(std::tuple(is_usable, SIZE_MAX - lacking, !bloated_.has(seat), weight.reports), seat);
   }
   Bitmap chosen;
   for (const auto& [worth, seat] : by_worth | std::views::take(context_.thresholds.quorum())) chosen.add(seat);
@@ -104,11 +115,12 @@ void Proposer::make_draft(View view) {
 }
 
 std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed) {
-  weigh_new_lists();
-  if ((pool_.held({Kind::kList}) - (is_pressed ? Bitmap{} : bloated_)).count() < context_.thresholds.quorum() ||
-      valid_dealings_.count() < context_.sharing.threshold) {
+  const std::size_t quorum = context_.thresholds.quorum();
+  if (pool_.held({Kind::kList}).count() < quorum || valid_dealings_.count() < context_.sharing.threshold) {
     return std::nullopt;
   }
+  weigh_new_lists();
+  if (!is_pressed && weights_.size() - bloated_.count() < quorum) return std::nullopt;
   if (needs_a_new_draft(view, is_pressed)) make_draft(view);
   const Inclusion& inclusion = draft_->inclusion;
   std::optional<std::vector<Part>> changes = change_supply_.gather();

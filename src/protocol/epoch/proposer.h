@@ -39,6 +39,11 @@ class Proposer {
     Inclusion inclusion;
   };
 
+  struct Weight {
+    std::size_t reports = 0;
+    std::size_t packed_bytes = 0;
+  };
+
   void weigh_new_lists();
   Draft::Basis basis_in(View view) const;
   bool is_thin(const Draft& draft) const;
@@ -61,9 +66,9 @@ class Proposer {
   ChangeSupply& change_supply_;
   Candidates& candidates_;
   const Bitmap& valid_dealings_;
-  std::map<std::uint32_t, std::size_t> reports_named_by_;  // Of each pooled list.
-  // Lists with many tags that the directory does not explain. A colluder can make those up, and every node would have
-  // to fetch and keep them.
+  std::map<std::uint32_t, Weight> weights_;  // Of each pooled list.
+  // Lists that are far longer than most. A colluder can fill its own with what it has made up, and every node would
+  // have to fetch and keep that.
   Bitmap bloated_;
   std::optional<Draft> draft_;
   SteadyTime propose_at_;

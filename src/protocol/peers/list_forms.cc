@@ -49,9 +49,9 @@ std::optional<Message> ListForms::to_push(const std::vector<Part>& own_lists) {
   return shortened(epoch_, own_lists);
 }
 
-std::size_t ListForms::unknown_tags_in(List list) {
-  const std::size_t tags = tags_in(list);
-  return tags <= kFewTags ? tags : tags_in(own_catalogue().packed(std::move(list)).rest);
+std::size_t ListForms::packed_size(const Part& list) {
+  const std::optional<Message> message = packed({list});
+  return message ? encode(*message).size() : list.bytes.size();
 }
 
 }  // namespace driftway

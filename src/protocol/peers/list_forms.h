@@ -23,7 +23,7 @@ class ListForms {
   std::optional<Message> to_push(const std::vector<Part>& own_lists);
   std::optional<Message> packed(const std::vector<Part>& lists);
 
-  std::size_t unknown_tags_in(List list);  // That the node's directory does not explain.
+  std::size_t packed_size(const Part& list);  // Without the tags that the node's directory explains.
 
   const Catalogue& own_catalogue();  // It follows the directory until the node has packed its own list.
 
