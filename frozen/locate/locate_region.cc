@@ -38,6 +38,12 @@ struct Disc {
 
 using Discs = boost::container::small_vector<Disc, kMostDiscs>;
 
+[[gnu::noinline]] void keep_the_tightest(Discs& discs) {
+  boost::sort::pdqsort_branchless(discs.begin(), discs.end(),
+                                  [](const Disc& a, const Disc& b) { return a.rank() < b.rank(); });
+  discs.resize(kMostDiscs);
+}
+
 // A distance from the estimate beyond which enough discs agree.
 Kilometres outer_bound(const Discs& discs) {
   std::array<std::uint16_t, kMostDiscs> edges_km;
@@ -134,11 +140,7 @@ DRIFTWAY_WIDEST Location RegionFinder::around(Position estimate, std::span<const
     discs.push_back({static_cast<std::uint16_t>(away_km + std::min(reach_km, usual_reach_km_by_km_[away_km])),
                      static_cast<std::uint16_t>(away_km + reach_km), away_km, sighting});
   }
-  if (discs.size() > kMostDiscs) {
-    boost::sort::pdqsort_branchless(discs.begin(), discs.end(),
-                                    [](const Disc& a, const Disc& b) { return a.rank() < b.rank(); });
-    discs.resize(kMostDiscs);
-  }
+  if (discs.size() > kMostDiscs) keep_the_tightest(discs);
 
   const Kilometres bound = outer_bound(discs);
   const Land& land = Land::for_search(bound);

@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/widest.h"
+
 namespace driftway {
 
 // While one exists and its flag is set, the loops below throw std::system_error on the thread that made it.
@@ -58,7 +60,7 @@ void in_batches(std::size_t count, const Work& work) {
 
 // In a large unit g++ runs out of room to inline, and would call even the least function for each of the rule's pairs.
 template <typename Work>
-[[gnu::flatten]] void in_turn(std::uint32_t first, std::uint32_t end, const Work& work) {
+DRIFTWAY_FLAT void in_turn(std::uint32_t first, std::uint32_t end, const Work& work) {
   for (std::uint32_t index = first; index < end; ++index) work(index);
 }
 
