@@ -53,6 +53,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [block-transfer](block-transfer.md): A leader sends an outline, and members fetch what differs.
 - [forecast](forecast.md): Judge before the close.
 - [wait](wait.md): The floor of the wait for a verdict, and each step towards it.
+- [small-lists](small-lists.md): Lists that do not grow with the roster's changes, by a catalogue of the directory.
 - [serving-on-the-seal](serving-on-the-seal.md): Nodes push the hourly file, serve it at once, and judge afterwards.
 - [cost-of-the-mends](cost-of-the-mends.md): What the fixes of 0.4.0 cost the hourly epoch.
 - [wrong-clocks](wrong-clocks.md): Keep the close that the log names, unless wrong clocks have put it far away.
