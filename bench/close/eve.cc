@@ -215,6 +215,7 @@ void Eve::fill_stores(const Plan& plan) {
       tickets.push_back({relay.key.public_key(), kHeldTicket, epoch - 1});
     }
     std::ranges::sort(*head.hosted);
+    site.settings.collectors = plan.collectors;
     const JournalRecord marker = Items{epoch, {Kind::kReport}, {{site.pool}}};
     site.store.commit(std::array{write_of(Table::kHead, {}, head), write_of(Table::kTickets, {}, tickets),
                                  write_of(Table::kJournal, epoch, marker)});

@@ -45,6 +45,7 @@ struct Plan {
   std::uint32_t other_changes = 0;  // Of claims.
   double late_share_of_changes = 0.02;
   double phantom_share = 0;  // Of the members. Each names full quotas of changes that nobody can get.
+  std::size_t collectors = NodeSettings{}.collectors;
   double line_mbit = 10;
   double judging_seconds = 1.3;
   double message_us = 50;  // Of the kernel and the links' thread, for each that is sent or received.

@@ -180,6 +180,8 @@ int main(int count, char** arguments) try {
   program.add_option("--phantom-share", plan.phantom_share, "Of the members, which name changes that nobody can get")
       ->check(CLI::Range(0.0, 0.25));
   program.add_option("--rules", plan.rules.value)->check(CLI::Range(5, int{driftway::kNewestRules.value}));
+  program.add_option("--collectors", plan.collectors, "Of a round of votes. As many as the seats turn them off")
+      ->check(CLI::Range(1, 256));
   program.add_option("--line-mbit", plan.line_mbit)->check(CLI::Range(0.1, 1e4));
   program.add_option("--judging-seconds", plan.judging_seconds, "Of a core")->check(CLI::Range(0.0, 100.0));
   program.add_option("--message-us", plan.message_us, "Of a core, for each message sent or received")
