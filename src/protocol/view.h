@@ -80,8 +80,10 @@ struct NodeView {
   std::shared_ptr<const Directory> directory;
 
   bool is_behind() const { return newest_heard > epoch; }
-  // If not, a stall may be this node's alone: by its line, its lag or its clock.
-  bool waits_with_its_peers() const { return peers != 0 && !is_behind() && !peers_have_it_open; }
+  // If not, a stall may be this node's alone: by its line, its lag, its clock or its own judging.
+  bool waits_with_its_peers() const {
+    return peers != 0 && !is_behind() && !peers_have_it_open && newest_table() != epoch;
+  }
   std::optional<Epoch> newest_table() const { return table ? table->epoch() : last_complete; }
 };
 

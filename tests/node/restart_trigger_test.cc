@@ -72,6 +72,15 @@ TEST_F(RestartTriggerTest, AStallAloneEndorsesNothing) {
   EXPECT_TRUE(trigger.is_stalled(view.epoch));
 }
 
+TEST_F(RestartTriggerTest, NoRestartIsAdvisedForAnEpochWhoseSealedTableTheNodeServes) {
+  view.peers = 8;
+  EXPECT_TRUE(view.waits_with_its_peers());
+  auto table = std::make_shared<client::SealedTable>();
+  table->seal.statement.epoch = view.epoch;
+  view.table = table;
+  EXPECT_FALSE(view.waits_with_its_peers());
+}
+
 TEST_F(RestartTriggerTest, EachFileThatIsPassedOverSaysWhy) {
   const auto text_of = [&](const RestartRecord& asked, std::uint32_t signer) {
     RestartNotice notice(network->id, asked);
