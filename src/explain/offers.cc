@@ -5,13 +5,13 @@
 
 namespace driftway {
 
-Offers::Offers(Verdict verdict, const State& of_its_epoch)
-    : Offers(table_of(std::move(verdict), of_its_epoch.roster, of_its_epoch.rules)) {}
+Offers::Offers(Verdict verdict, const State& of_its_epoch, const std::set<Country>& only)
+    : Offers(table_of(std::move(verdict), of_its_epoch.roster, of_its_epoch.rules), only) {}
 
-Offers::Offers(const Verdict& table) : is_offered_(table.relays.size()) {
+Offers::Offers(const Verdict& table, const std::set<Country>& only) : is_offered_(table.relays.size()) {
   for (const Audited& relay : table.relays) {
     claimed_.push_back(relay.claim.country);
-    by_country_.try_emplace(relay.claim.country);
+    if (only.empty() || only.contains(relay.claim.country)) by_country_.try_emplace(relay.claim.country);
   }
   for (auto& [country, offer] : by_country_) {
     const client::Choice choice(table, {.claimed = {country}});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "log/state.h"
 #include "log/verdict.h"
@@ -19,8 +20,9 @@ struct Offer {
 // It runs the clients' own choice, on the table that they download.
 class Offers {
  public:
-  explicit Offers(const Verdict& table);
-  Offers(Verdict verdict, const State& of_its_epoch);
+  // Each country takes a pass over the table. If any are named, only their rows may be asked for.
+  explicit Offers(const Verdict& table, const std::set<Country>& only = {});
+  Offers(Verdict verdict, const State& of_its_epoch, const std::set<Country>& only = {});
 
   Offer of(std::size_t row) const;
 

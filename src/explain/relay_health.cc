@@ -21,7 +21,12 @@ void read_findings(std::span<RelayHealth> relays, const Archive& archive, Epoch 
                    const std::shared_ptr<const State>& state) {
   const std::optional<Verdict> verdict = archive.load<Verdict>(Table::kVerdict, epoch);
   if (relays.empty() || !state || !verdict) return;
-  const Offers offers(*verdict, *state);
+  std::set<Country> claimed;
+  for (const RelayHealth& relay : relays) {
+    const std::optional<RelayIndex> row = find_relay(state->roster, relay.description.id);
+    if (row && row->value < verdict->relays.size()) claimed.insert(verdict->relays[row->value].claim.country);
+  }
+  const Offers offers(*verdict, *state, claimed);
   for (RelayHealth& relay : relays) {
     if (relay.health != Health::kPending || !holds(state->roster, relay)) continue;
     const std::uint32_t row = find_relay(state->roster, relay.description.id).value().value;

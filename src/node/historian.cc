@@ -14,6 +14,8 @@ namespace driftway {
 namespace {
 
 constexpr Milliseconds kBetweenLooks{250};
+constexpr Seconds kBetweenIdleLooks{1};  // In long epochs, where the looks would cost more than the work.
+constexpr int kLeastLooksAnEpoch = 1000;
 constexpr Seconds kBetweenSweeps{300};  // For old epochs that the node has fetched.
 constexpr Seconds kLongestRepair{2};    // Failures that go on for longer are the operator's to see to.
 constexpr int kRestPerWork = 3;         // Probes and votes may have only this one core.
@@ -55,7 +57,9 @@ void Historian::run(const std::stop_token& stop) {
   };
   steady_clock::time_point sweep_at;
   Milliseconds between_tries = kBetweenLooks;
-  while (rest(stop, kBetweenLooks)) {
+  const auto while_idle = std::clamp<Milliseconds>(Milliseconds{network_->genesis.epoch_length} / kLeastLooksAnEpoch,
+                                                   kBetweenLooks, kBetweenIdleLooks);
+  while (rest(stop, steady_clock::now() + while_idle < sweep_at ? while_idle : kBetweenLooks)) {
     if (end_of_log() == end) {
       const std::shared_ptr<const NodeView> view = view_();
       context = view->epoch == end ? view->context.lock() : nullptr;
