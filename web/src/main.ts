@@ -84,6 +84,7 @@ async function load(): Promise<void> {
   const epoch = wantedEpoch() ?? (id !== null && progress ? "held" : undefined);
   if (lookBack.isAskedFor || own.loading || epoch === undefined || epoch === shown?.epoch.toString()) return;
   own.loading = true;
+  const address = location.hash;
   try {
     const answer = await (id === null ? getVerdict(epoch) : getExplanation(id, epoch));
     if (own !== visit) return;
@@ -93,7 +94,7 @@ async function load(): Promise<void> {
       overview.show((verdict = answer));
     } else {
       showRelay(...relayPage(answer, wayBack()));
-      amendAddress(pinTo(answer));
+      if (location.hash === address) amendAddress(pinTo(answer)); // A new address comes a moment before its event.
     }
     own.failed = false;
     notices.report();

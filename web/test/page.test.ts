@@ -30,6 +30,20 @@ await test("the overview has the figures, and each status has its own shape", ()
     assert.deepEqual(await relays(page).allInnerTexts(), ["absent"]);
   }));
 
+await test("an answer that comes just as the reader moves on leaves the new address alone", () =>
+  visit({}, async (page) => {
+    await page.addInitScript(() => {
+      const parse = JSON.parse;
+      JSON.parse = (text: string): unknown => {
+        if (text.includes('"ada"') && location.hash.includes("relay")) location.hash = "#/?epoch=999999";
+        return parse(text);
+      };
+    });
+    await page.goto(`${PAGE}#/?relay=ada`);
+    await page.waitForFunction(() => document.title === "Driftway Audit" && !location.hash.includes("relay"));
+    assert.equal(await page.evaluate(() => location.hash), "#/?epoch=999999");
+  }));
+
 await test("a hostile id stays text", () =>
   visit({}, async (page) => {
     await openOverview(page);
