@@ -31,7 +31,11 @@ bool is_address(std::string_view alias) {
 class SampleReader {
  public:
   SampleReader(const StudyRoster& roster, const PingTargets& targets)
-      : hosts_(roster.ids.size()), other_targets_(targets.others), lines_(roster.lines), is_sought_(hosts_) {
+      : hosts_(roster.ids.size()),
+        other_targets_(targets.others),
+        lines_(roster.lines),
+        is_sought_(hosts_),
+        is_heard_(hosts_, targets.trusted.empty()) {
     index_of_.reserve(roster.ids.size());
     for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) index_of_.emplace(roster.ids[relay], relay);
     for (const auto& [alias, id] : roster.ids_by_alias) {
@@ -40,6 +44,7 @@ class SampleReader {
       if (is_address(alias)) with_listed_address_.emplace(host, alias.contains(':'));
     }
     for (const std::string& id : targets.sought) is_sought_[index_of_.at(id)] = true;
+    for (const std::string& id : targets.trusted) is_heard_[index_of_.at(id)] = true;
     samples_.reserve(roster.ids.size() * kMostPartners);
   }
 
@@ -114,9 +119,12 @@ class SampleReader {
   // A resolver that filters or lies sends a few probes to some machine near them, whose quick reply would accuse.
   // Where the roster gives the host's address, these went to another. Otherwise the usual addresses are the host's.
   void add_pings_by_name(std::string_view file, const Notice& notice) {
-    const auto probes_of = [](const auto& address) {
-      const auto probes = std::views::transform(address.second, &Row::from);
-      return std::set<std::string_view>(probes.begin(), probes.end()).size();
+    const auto probes_of = [&](const auto& address) {
+      std::set<std::uint32_t> probes;
+      for (const Row& row : address.second) {
+        if (const auto probe = find(row.from); probe && *probe < hosts_ && is_heard_[*probe]) probes.insert(*probe);
+      }
+      return probes.size();
     };
     for (const auto& [target, by_address] : std::exchange(by_name_, {})) {
       const std::size_t most = std::ranges::max(std::views::transform(by_address, probes_of));
@@ -175,6 +183,7 @@ class SampleReader {
   std::vector<std::string>* other_targets_;
   const ProbeLines& lines_;
   std::vector<bool> is_sought_;
+  std::vector<bool> is_heard_;  // On which address a name has.
   boost::unordered_flat_map<std::string, std::uint32_t> index_of_;
   std::set<std::pair<std::uint32_t, bool>> with_listed_address_;  // A host, and whether that address is IPv6.
   // By name and whether it is IPv6, and then by address.

@@ -10,6 +10,7 @@ struct PingTargets {
   std::span<const std::string> sought;
   // If this is set, an unknown host that a known one timed is added here, and numbered on from the roster's end.
   std::vector<std::string>* others = nullptr;
+  std::span<const std::string> trusted;  // Ids of the roster. If there are any, only their pings will count.
 };
 
 // Rows that name an id outside the roster are left out, with a notice. One in which a host times itself has a notice

@@ -160,7 +160,7 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
   const StudyRoster both = names_of_both(trusted, targets);
   std::vector<std::string> others;
   std::vector<LatencySample> pings =
-      read_pings(round_trips, both, notice, {targets.ids, targets.ids.empty() ? &others : nullptr});
+      read_pings(round_trips, both, notice, {targets.ids, targets.ids.empty() ? &others : nullptr, trusted.ids});
   // Witnesses get their rows in this order, and rows break the rule's ties.
   std::ranges::sort(pings, {}, [](const LatencySample& ping) { return std::tuple(ping.from, ping.to, ping.time); });
   drop_pings_of_the_cut_off(pings, notice);

@@ -198,6 +198,13 @@ class Atlas(unittest.TestCase):
         (row,) = self.judge(trusted=PROBES, rtts=pings, roster=[anchor])
         self.assertEqual(row["status"], "verified")
 
+    def test_probes_that_are_not_trusted_do_not_say_which_address_is_a_names(self):
+        blocked = pings_to(TOWNS[9], "203.0.113.99")
+        pings = [(blocked if n % 10 == 9 else pings_to(TOWNS[1]))[n] for n in range(40)]
+        roster = b"id,country,lat,lon\na.example,NL,52.2,5.2\n"
+        (row,) = self.judge(trusted=PROBES[:40], rtts=pings + blocked[40:], roster=roster)
+        self.assertEqual(row["status"], "verified")
+
     def test_the_few_probes_of_one_town_get_an_anycast_claim_rejected(self):
         roster = f"id,country,lat,lon\n{TARGET},DE,50.1,8.7\n".encode()
         trusted = [each for each in PROBES if each["country_code"] != "BR" or each["id"] < 6030]
