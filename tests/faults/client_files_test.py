@@ -57,6 +57,16 @@ class ClientFilesTest(MirrorsTest):
             release.set()
         self.assertEqual((second, first.result(), self.shown("--from", slow)), (self.last,) * 3)
 
+    def test_a_fast_clock_removes_only_states_that_are_really_old(self):
+        self.shown("--from", self.honest)
+        others = {days: self.default_state().with_stem(f"{days:032}") for days in (2, 31)}
+        for days, path in others.items():
+            path.touch()
+            os.utime(path, (self.closed_at - days * DAY_S,) * 2)
+        self.set_clock(29 * DAY_S)
+        self.assertIsNone(self.shown("--from", self.honest))
+        self.assertEqual([days for days, path in others.items() if path.exists()], [2])
+
     def test_a_verdict_that_expires_during_a_sleep_is_not_printed(self):
         self.assertIsNone(self.shown("--from", self.mirror(self.last, lambda _: self.set_clock(DAY_S))))
 

@@ -51,8 +51,10 @@ std::vector<fs::path> default_states_beside(const fs::path& state) {
   return others;
 }
 
-void remove_expired_states(const fs::path& beside) {
-  const auto oldest = fs::file_time_type::clock::now() - kLongestTrust;
+// By a time that a committee has signed too, since a clock that is fast would take other apps' states for old.
+void remove_expired_states(const fs::path& beside, WallTime sealed_at) {
+  const auto now = fs::file_time_type::clock::now();
+  const auto oldest = std::min<fs::file_time_type>(now, std::chrono::file_clock::from_sys(sealed_at)) - kLongestTrust;
   std::error_code ignored;
   for (const fs::path& file : default_states_beside(beside)) {
     if (fs::last_write_time(file, ignored) < oldest) fs::remove(file, ignored);
@@ -206,7 +208,7 @@ void ClientFiles::save(Client& client, WallTime now, const std::stop_token& stop
     if (client.statement() == nullptr && (!client.has_slow_clock(now) || !doubt_.empty())) return;
     if (!doubt_.empty()) require_current(client, now, doubt_);
     write_file_atomically(state_, text_of(client.saved()));
-    if (is_default_) remove_expired_states(state_);
+    if (is_default_ && client.statement() != nullptr) remove_expired_states(state_, client.statement()->closed_at);
   } catch (const Failure&) {
     throw;
   } catch (const std::runtime_error& cause) {
