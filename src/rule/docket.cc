@@ -26,8 +26,8 @@ Docket::Docket(const LatencyModel& model, std::span<const Subject> roster, const
       edges(roster.size()),
       rows(roster.size()),
       pairings(drawn.schedule.partners.size()),
-      routes(drawn.schedule.partners.size()) {
-  require(roster.size() <= Pairing::kMostRelays, "there are over 16,777,216 relays");
+      places(drawn.schedule.partners.size()) {
+  require(roster.size() <= 1U << Pairing::kRelayBits, "there are over 8,388,608 relays");
   for (std::map<Country, std::uint32_t> numbers; const Subject& subject : subjects) {
     points.push_back(point_at(subject.claim.position));
     countries.push_back(numbers.try_emplace(subject.claim.country, numbers.size()).first->second);
@@ -35,21 +35,21 @@ Docket::Docket(const LatencyModel& model, std::span<const Subject> roster, const
     tags_.push_back(subject.standing.tag);
   }
   in_batches(roster.size(), [&](std::uint32_t first, std::uint32_t end) {
-    std::vector<Place> places(roster.size(), kNowhere);
-    in_turn(first, end, [&](std::uint32_t relay) { lay_out(relay, places); });
+    std::vector<Place> by_partner(roster.size(), kNowhere);
+    in_turn(first, end, [&](std::uint32_t relay) { lay_out(relay, by_partner); });
   });
   join_the_ends();
 }
 
-// `places` is by relay, and is left as it was, with no place for anybody.
-void Docket::lay_out(std::uint32_t relay, std::span<Place> places) {
+// `by_partner` is left as it was, with no place for anybody.
+void Docket::lay_out(std::uint32_t relay, std::span<Place> by_partner) {
   static const std::vector kBeltByKm = map_indices(kFarthest.value + 1, [](std::int32_t km) -> std::uint8_t {
     return std::ranges::lower_bound(Belt::kEdgesKm, km) - Belt::kEdgesKm.begin() - 1;
   });
   const std::span partners = draw.schedule.partners_of({relay});
   require(partners.size() < kNowhere, "a relay has over 65,534 partners");
   const std::span own = std::span(pairings).subspan(draw.schedule.first[relay], partners.size());
-  const std::span own_routes = std::span(routes).subspan(draw.schedule.first[relay], partners.size());
+  const std::span own_places = std::span(places).subspan(draw.schedule.first[relay], partners.size());
   std::vector<std::uint16_t> kms(partners.size());
   std::ranges::transform(partners, kms.begin(),
                          [&](RelayIndex partner) { return distance(points[relay], points[partner.value]).value; });
@@ -58,9 +58,9 @@ void Docket::lay_out(std::uint32_t relay, std::span<Place> places) {
   const Towns& towns = draw.towns;
   for (std::size_t column = partners.size(); column-- > 0;) {
     const std::uint32_t partner = partners[column].value;
-    const Place place = places[partner] = own_routes[column].pairing = --edges[relay][kBeltByKm[kms[column]]];
-    own[place] = {.partner = partner,
-                  .last = Slot::kUntimed,
+    const Place place = by_partner[partner] = own_places[column] = --edges[relay][kBeltByKm[kms[column]]];
+    own[place] = {.last = Slot::kUntimed,
+                  .partner = partner,
                   .least = Slot::kUntimed,
                   .in_country = countries[partner] == countries[relay],
                   .in_town = towns.town_of[partner] == towns.town_of[relay],
@@ -73,10 +73,10 @@ void Docket::lay_out(std::uint32_t relay, std::span<Place> places) {
   }
 
   Row& row = rows[relay];
-  const auto place_of = [&](std::uint32_t other) { return other == Draw::kNobody ? kNowhere : places[other]; };
+  const auto place_of = [&](std::uint32_t other) { return other == Draw::kNobody ? kNowhere : by_partner[other]; };
   std::ranges::transform(draw.panels[relay], row.panel.begin(), place_of);
   std::ranges::transform(draw.strangers[relay], row.strangers.begin(), place_of);
-  for (const RelayIndex partner : partners) places[partner.value] = kNowhere;
+  for (const RelayIndex partner : partners) by_partner[partner.value] = kNowhere;
   for (const Place place : row.strangers) {
     if (place != kNowhere) own[place].is_stranger = 1;
   }
@@ -93,15 +93,13 @@ void Docket::lay_out(std::uint32_t relay, std::span<Place> places) {
 // Only the end that drew a pair remembers it. Partners ascend, so each relay's entries are met in their order.
 void Docket::join_the_ends() {
   const Schedule& schedule = draw.schedule;
-  std::vector<Place> met(subjects.size());
-  for (std::size_t entry = 0; entry < routes.size(); ++entry)
-    routes[entry].mirror = met[schedule.partners[entry].value]++;
+  std::vector<std::uint32_t> next = schedule.first;
   for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
-    for (const Route route : schedule.part_of(routes, {relay})) {
-      const Pairing& pairing = pairings[schedule.first[relay] + route.pairing];
+    for (const Place place : schedule.part_of(places, {relay})) {
+      const Pairing& pairing = pairings[schedule.first[relay] + place];
+      const std::uint32_t entry = next[pairing.partner]++;
       if (!pairing.is_drawn || pairing.least == Slot::kUntimed) continue;
-      const std::uint32_t first = schedule.first[pairing.partner];
-      Pairing& mirror = pairings[first + routes[first + route.mirror].pairing];
+      Pairing& mirror = pairings[schedule.first[pairing.partner] + places[entry]];
       mirror.least = pairing.least;
       mirror.last = pairing.last;
     }

@@ -51,10 +51,10 @@ inline constexpr Belt kAnywhere{-1, kFarthest.value};
 
 // One pair, from one of its ends, before anybody has timed it.
 struct Pairing {
-  static constexpr std::uint32_t kMostRelays = 1 << 24;
+  static constexpr int kRelayBits = 23;
 
+  std::uint32_t last : 8;  // This and `least` are from the Slot of the end that drew the pair.
   std::uint32_t partner : 24;
-  std::uint32_t last : 8;  // This and the next are from the Slot of the end that drew the pair.
   std::uint8_t least;
   std::uint8_t in_country : 1;
   std::uint8_t in_town : 1;
@@ -74,11 +74,6 @@ class Docket {
   struct Row {
     std::array<Place, kSlots> panel;
     std::array<Place, 2 * kRings> strangers;
-  };
-  // Of an entry in the schedule.
-  struct Route {
-    Place pairing;
-    Place mirror;  // The same pair among the partner's entries.
   };
 
   Docket(const LatencyModel& model, std::span<const Subject> roster, const Draw& drawn);
@@ -105,10 +100,10 @@ class Docket {
   // Each relay's pairings lie where its entries in the schedule do, but belt by belt. So a pass over the near ones
   // reads no others, and a branch on the distance is nearly free.
   std::vector<Pairing> pairings;
-  std::vector<Route> routes;  // In step with Schedule::partners.
+  std::vector<Place> places;  // In step with Schedule::partners: where each entry is among its relay's pairings.
 
  private:
-  void lay_out(std::uint32_t relay, std::span<Place> places);
+  void lay_out(std::uint32_t relay, std::span<Place> by_partner);
   void join_the_ends();
 
   std::vector<std::uint16_t> tags_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "audit/pairs.h"
 #include "base/parallel.h"
 
 namespace driftway::rule6 {
@@ -23,13 +24,11 @@ Evidence::Evidence(std::shared_ptr<const Docket> prepared, const Measurements& r
                       .counts_as_witness = record(relay).witness && !is_gone};
       })) {
   const Schedule& schedule = draw.schedule;
+  const Measurements theirs = incoming(schedule, reports);
   for_each_index(size(), [&](std::uint32_t relay) {
     const std::uint32_t first = schedule.first[relay];
-    for (std::uint32_t entry = first; entry < schedule.first[relay + 1]; ++entry) {
-      const Docket::Route route = docket.routes[entry];
-      times_[first + route.pairing] = {reports[schedule.first[schedule.partners[entry].value] + route.mirror],
-                                       reports[entry]};
-    }
+    for (std::uint32_t entry = first; entry < schedule.first[relay + 1]; ++entry)
+      times_[first + docket.places[entry]] = {theirs[entry], reports[entry]};
   });
   const std::vector bars = map_indices(size(), [&](std::uint32_t relay) { return find_bar(relay); });
   for (std::uint32_t relay = 0; relay < size(); ++relay) impose(relay, bars[relay]);

@@ -56,8 +56,7 @@ class Evidence {
 
   // In step with Schedule::partners_of.
   auto timings_of(std::uint32_t relay) const {
-    return draw.schedule.part_of(docket.routes, {relay}) |
-           std::views::transform([row = row_of(relay, kAnywhere)](Docket::Route route) { return row(route.pairing); });
+    return draw.schedule.part_of(docket.places, {relay}) | std::views::transform(row_of(relay, kAnywhere));
   }
   // From one edge to the next outward.
   auto timings_of(std::uint32_t relay, Belt belt) const {
