@@ -60,6 +60,19 @@ TEST_F(ViewTimerTest, LeadersThatUseUpTheirViewsLengthenNoLaterOne) {
   }
 }
 
+TEST_F(ViewTimerTest, ALeaderWithoutAListIsNotPassedOverWhileTheLastViewIsBeingFinalized) {
+  pool = {};
+  for (std::uint32_t seat = 0; seat < 7; ++seat) {
+    if (seat != chain.context->leader({1}).value) pool.add({Kind::kList}, {seat});
+  }
+  time_to_give_up();
+  pool.add({Kind::kNotarization}, {view.value});
+  end_view_after({});
+  const SteadyTime began = outbox.now.steady;
+  while (!timer.has_run_out(view)) pass(Milliseconds{100});
+  EXPECT_EQ(outbox.now.steady - began, outbox.timeouts.leaders_patience);
+}
+
 TEST_F(ViewTimerTest, ASlowDiskLengthensEvenTheFirstView) {
   disk.takes = Seconds{6};
   EXPECT_EQ(time_to_give_up(), Seconds{30});

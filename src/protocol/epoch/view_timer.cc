@@ -53,12 +53,19 @@ bool ViewTimer::is_overdue(View view) {
   if (!view_began_) view_began_ = now + Timeouts::pause_before(view);
   if (!outbox_.due(*view_began_)) return false;
   const Part* proposal = pool_.find(kProposals, view.value);
-  if (proposal == nullptr) return outbox_.due(proposal_deadline(view));
+  if (proposal == nullptr) return !may_yet_be_final(view) && outbox_.due(proposal_deadline(view));
   const Digest block = body_of<Proposal>(proposal->bytes).block;
   SteadyTime gained_at = candidates_.gained_at(block);
   // The first members to have all pieces must wait for the last, who may take a few times as long.
   if (gained_at > *view_began_ && candidates_.find_to_serve(block)) gained_at += 2 * (gained_at - *view_began_);
   return candidates_.is_invalid(block) || outbox_.due(block_deadline(view, gained_at));
+}
+
+// After a notarization even the best leader waits for the votes that finalize it. Passing over a bad one meanwhile
+// would only hold those up with a round of votes from all to all.
+bool ViewTimer::may_yet_be_final(View view) const {
+  return view != View{0} && pool_.held({Kind::kNotarization}).has(view.value - 1) &&
+         !outbox_.due(view_began_.value() + outbox_.timeouts.leaders_patience);
 }
 
 // Slow disks or lines held up the lists by this much, and will hold up the leader too. Wrong clocks also spread the

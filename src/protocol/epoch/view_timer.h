@@ -33,6 +33,7 @@ class ViewTimer {
  private:
   void note_quorum();
   bool is_overdue(View view);
+  bool may_yet_be_final(View view) const;
   Milliseconds length_of(View view) const;
   SteadyTime proposal_deadline(View view) const;
   SteadyTime block_deadline(View view, SteadyTime gained_at) const;

@@ -252,7 +252,8 @@ bool Peers::can_wait(const Peer& peer, const Progress& news) const {
   if (peers_.size() <= kOthersToldOfAStep) return false;
   if (!peer.told || !peer.progress || !peer.progress->member || peer.overlay || peer.progress->overlay) return false;
   if (peer.told->stage == Stage::kOpen || news.stage == Stage::kOpen || news.stage == Stage::kSealed) return false;
-  if (uses_go_betweens() || overlay_.roles().seats.contains(overlay_.context().leader(own_.view))) return false;
+  const bool leads = overlay_.roles().seats.contains(overlay_.context().leader(own_.view));
+  if (uses_go_betweens() || (leads && news.blocks != peer.told->blocks)) return false;
   Progress stepped = *peer.told;
   stepped.stage = news.stage;
   stepped.view = news.view;
