@@ -60,6 +60,7 @@ What collectors save is the other members' cores, and that counts only while tho
 
 Each member has two collectors, so a quorum is served even if a quarter of the seats are silent. For the rest, and if all collectors fail, gossip does what it always did. No message is new.
 A forecast can be slower than the judging that follows it. The member then uses collectors for a round too many, which costs up to 0.2 s.
+Nodes of release 0.5.0 send to all, and pass nothing on. With half of the members made to act so, the late close took 3.27 s at 500 µs and 2.19 at 50: between the two designs.
 
 ## Options that lost
 
