@@ -111,7 +111,7 @@ void Eve::deal_reports(const Plan& plan, const std::array<std::vector<Part>, 2>&
   for (std::uint32_t late = 0; const std::uint32_t relay : order) {
     Site& site = sites[site_of_relay[relay]];
     const Part& first = reports[0][relay];
-    if (site.fate == Fate::kIsDown) continue;
+    if (site.fate == Fate::kIsDown || Dice{plan.seed, 'a', relay}.chance(plan.absent_share)) continue;
     if (site.fate == Fate::kHonest && late < plan.late_reports) {
       ++late;
       site.arrivals.push_back({plan.late_span.draw(dice), Submitted{reports[1][relay].bytes}});

@@ -39,6 +39,7 @@ struct Plan {
   bool colluders_list = false;
   Doubles doubles = Doubles::kEarly;
   Span doubles_span{3, 0};
+  double absent_share = 0;  // Of the reports. Without any, the sets of reports take no room.
   std::uint32_t late_reports = 0;
   Span late_span{11, 2};  // For changes too.
   std::uint32_t joins = 0;

@@ -170,6 +170,8 @@ int main(int count, char** arguments) try {
       ->transform(CLI::CheckedTransformer(doubles));
   const CLI::Range in_the_warm_up(-20.0, 20.0);
   program.add_option("--doubles-before-seconds", plan.doubles_span.before_seconds)->check(CLI::Range(0.0, 20.0));
+  program.add_option("--absent-share", plan.absent_share, "Of the reports, which never come")
+      ->check(CLI::Range(0.0, 0.3));
   program.add_option("--late-reports", plan.late_reports, "They are handed to their nodes around the cutoff");
   program.add_option("--late-before-seconds", plan.late_span.before_seconds, "Late reports and changes come from then")
       ->check(in_the_warm_up);
