@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "log/batch.h"
+
 namespace driftway {
 
 void Handshake::enter() {
@@ -120,11 +122,24 @@ bool Handshake::check_keys(Peer& peer) const {
   const ProveKeys& message = *peer.proof;
   const Scope scope{overlay_.context().network->id, Purpose::kLink, message.epoch};
   const Bytes statement = encode(KeyStatement{{peer.challenge, message.dialled}, !peer.dialled});
-  return std::ranges::all_of(message.proofs, [&](const KeyProof& proof) {
+  std::vector<SignedBytes> fresh;
+  for (const KeyProof& proof : message.proofs) {
     const bool matters = &proof == message.proofs.data() ? overlay_.knows(proof.key) : overlay_.has_seat(proof.key);
-    if (!matters || peer.keys.contains(proof.key)) return true;
-    return verify(proof.key, scope, statement, proof.signature) && peer.keys.insert(proof.key).second;
-  });
+    const bool is_known = peer.keys.contains(proof.key) || std::ranges::count(fresh, proof.key, &SignedBytes::key) != 0;
+    if (matters && !is_known) fresh.push_back({proof.key, statement, proof.signature});
+  }
+  // Batches grow with the keys that have held, so that false proofs cost little more than true ones. Nodes need not
+  // agree on a proof that only a batch takes, which only the key's holder can make.
+  constexpr std::size_t kLeastBatch = 12;
+  const auto holds = [&](const SignedBytes& each) { return verify(each.key, scope, each.payload, each.signature); };
+  for (std::size_t held = 0; held < fresh.size();) {
+    const auto some = std::span(fresh).subspan(held, std::clamp<std::size_t>(3 * held, 1, fresh.size() - held));
+    if (!(some.size() < kLeastBatch ? std::ranges::all_of(some, holds) : all_hold_cofactored(scope, some)))
+      return false;
+    for (const SignedBytes& each : some) peer.keys.insert(each.key);
+    held += some.size();
+  }
+  return true;
 }
 
 // It speaks for an endpoint if it holds the key that the node there named, and is the same process.
@@ -145,10 +160,9 @@ void Handshake::recognise(Peer& peer) {
 // A node gives up a link that it dialled if another tells both ends as much. Of two that it dialled it keeps the older,
 // and when two nodes dial each other, the one with the higher session gives way.
 std::vector<LinkId> Handshake::duplicates() const {
-  std::multimap<Endpoint, LinkId> sound;
+  std::multimap<std::optional<std::uint64_t>, LinkId> sound;  // By session.
   for (const auto& [link, peer] : peers_) {
-    if (!peer.knows_us() || (!peer.dialled && peer.session > session_)) continue;
-    for (const Endpoint& endpoint : peer.endpoints) sound.emplace(endpoint, link);
+    if (peer.knows_us() && (peer.dialled || peer.session <= session_)) sound.emplace(peer.session, link);
   }
   std::vector<LinkId> needless;
   for (const auto& [link, peer] : peers_) {
@@ -156,9 +170,9 @@ std::vector<LinkId> Handshake::duplicates() const {
     const auto replaces = [&](const auto& entry) {
       const Peer& other = peers_.at(entry.second);
       const bool is_as_good = other.dialled && peer.knows_us() && peer.endpoints.contains(*other.via);
-      return entry.second != link && other.session == peer.session && (!is_as_good || entry.second < link);
+      return entry.second != link && other.endpoints.contains(*peer.via) && (!is_as_good || entry.second < link);
     };
-    const auto [first, last] = sound.equal_range(*peer.via);
+    const auto [first, last] = sound.equal_range(peer.session);
     if (std::any_of(first, last, replaces)) needless.push_back(link);
   }
   return needless;

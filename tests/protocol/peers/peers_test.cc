@@ -313,6 +313,30 @@ TEST_F(PeersTest, ASeatIsCreditedOnlyForAProofThatWasMadeForThatEndOfThatLink) {
   EXPECT_THROW(answer_with(description_of(kHosted).peer_endpoint(kIpv4).value(), false), Invalid);
 }
 
+TEST_F(PeersTest, ManySeatsAreCreditedOnlyIfEachProofHolds) {
+  const Endpoint stranger = description_of(kRelays).peer_endpoint(kIpv4).value();
+  State state = context->state;
+  state.committee.clear();
+  for (std::uint32_t seat = 0; seat < 20; ++seat) state.committee.push_back(state.roster.at(kRelays - 1 - seat).entry);
+  const auto seated = std::make_shared<const Context>(network, std::move(state));
+  peers.enter(seated);
+  const auto seats_with_forged = [&](std::size_t forged) {
+    const LinkId link{++links_used};
+    peers.on_opened({link, stranger});
+    peers.on_message(link, Hello{.network = network->id, .session = link.value});
+    const Bytes statement = encode(KeyStatement{{peers.all().at(link).challenge, stranger}, false});
+    ProveKeys message{{}, stranger};
+    for (const PublicKey& key : seated->keys) {
+      const SecretKey signer = key_of(message.proofs.size() == forged ? kRelays : seated->relay_with(key)->value);
+      message.proofs.push_back({key, signer.sign(seated->scope(Purpose::kLink), statement)});
+    }
+    peers.on_message(link, message);
+    return peers.all().at(link).seats.count();
+  };
+  EXPECT_EQ(seats_with_forged(20), 20);
+  for (const std::size_t forged : {0, 7, 19}) EXPECT_THROW(seats_with_forged(forged), Invalid);
+}
+
 TEST_F(PeersTest, ANodeThatAwaitsANewAddressKnowsAMemberThatDialsTheOldOne) {
   const SecretKey member = key_of(context->relay_with(context->keys[0])->value);
   const NodeSettings moved{.relays = {{key_of(0), description_of(kRelays)}}};
