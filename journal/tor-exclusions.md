@@ -62,3 +62,9 @@ Each time the verdict expired, the follower fetched through any exit, and three 
 | Looks at one that was half built | 54 | 146 |
 
 The old check took the last row's last hop for an exit, so it could fail with no leak. That explains the failure, but does not prove its cause: release 0.5.0 had [a real way around the list](bugs/one-stream-takes-tor-to-an-unlisted-exit.md) too. This design showed none.
+
+## A test of the closed hop that failed now and then
+
+`a_closed_exit_hop_leaves_onion_services...` failed in 4 of 11 private networks on busy cores. In three that were compared it did so with the decoys taken out again too.
+There every client took the same router as its guard and its rendezvous point, as if the first consensus had given that one all the weight. The other tests then start Tor afresh, but a Tor that starts with no follower holds its streams.
+So this test's authorities now get even bandwidths, and it waits on the one Tor. Of 64 Tors in 16 such networks, 63 reached their onion within 25 s. The other had waited 30 s for its descriptors.

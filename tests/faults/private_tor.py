@@ -6,6 +6,7 @@ import shutil
 import socket
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 from network import need, run, until
@@ -14,6 +15,9 @@ TOR = ["tor", "--defaults-torrc", "/dev/null", "-f"]
 AUTHORITIES = 3
 MOST_STARTS = 6
 OR_PORT, DIR_PORT = 5000, 5100  # Of the first router.
+# A file for the authorities' V3BandwidthsFile. Without it, the first consensus may give one router all the weight. That
+# is then each client's guard and its rendezvous point, and no onion is reached until Tor starts afresh.
+EVEN_BANDWIDTHS = "even-bandwidths"
 
 
 class Tor:
@@ -74,14 +78,14 @@ class TorClient(Tor):
     def reach(self, host: str, port: int, user: str) -> None:
         """Tries until it does. Tor would remember for minutes that a router or an onion was not yet up."""
         for _ in range(MOST_STARTS):
-            if until(lambda: self._try(host, port, user), 45):
+            if until(lambda: self.try_to_reach(host, port, user), 45):
                 return
             self.stop()
             shutil.rmtree(self.folder)
             self.start()
         raise AssertionError(f"Tor does not reach {host}: {self.folder.with_suffix('.log').read_text()[-3000:]}")
 
-    def _try(self, host: str, port: int, user: str) -> bool:
+    def try_to_reach(self, host: str, port: int, user: str) -> bool:
         if not (is_reached := self.reaches(host, port, user)):
             self.ask("SIGNAL NEWNYM")
         return is_reached
@@ -98,6 +102,8 @@ class PrivateTor:
         (folder / "resolv.conf").write_text("nameserver 127.0.0.1\n")
         for place, address in enumerate(addresses):
             self._make_keys(place, address)
+        measured = "".join(f"node_id=${each} bw=100\n" for each in self.address_of)
+        (folder / EVEN_BANDWIDTHS).write_text(f"{int(time.time())}\n{measured}")
         for place, address in enumerate(addresses):
             self._start_router(place, address)
         need(lambda: self.consensus.exists() and self.consensus.read_text().count("\nr ") == len(addresses), "Tor", 240)

@@ -17,7 +17,7 @@ from pathlib import Path
 from known_bugs import promise
 from mirrors import DAY_S, MirrorsTest
 from network import PROGRAM, attempt, need, run, until
-from private_tor import OR_PORT, PrivateTor, TorClient
+from private_tor import AUTHORITIES, EVEN_BANDWIDTHS, OR_PORT, PrivateTor, TorClient
 
 STREAMS = 8
 ONION_PURPOSES = {"HS_CLIENT_REND", "HS_SERVICE_INTRO", "HS_SERVICE_REND"}  # These stay open, so they must be seen.
@@ -218,7 +218,8 @@ class TorTest(MirrorsTest):
         try_to_stray("second")
 
     def test_a_closed_exit_hop_leaves_onion_services_and_the_users_exclusions_alone(self):
-        self.start_network(3)
+        # With no follower, Tor cannot be started afresh.
+        self.start_network(3, dict.fromkeys(range(AUTHORITIES), f"V3BandwidthsFile {self.folder / EVEN_BANDWIDTHS}\n"))
         barred = min(self.network.address_of)
         settings = f"{self.service('exits')}ExcludeExitNodes {barred}\nMapAddress pinned.example 127.0.0.1.r1.exit\n"
         tor, follower = self.followed_tor("exits", settings=settings)
@@ -226,7 +227,7 @@ class TorTest(MirrorsTest):
         follower.terminate()
         follower.wait()
         self.assertTrue(tor.option("ExcludeExitNodes").startswith(barred))
-        tor.reach(self.onion_of("exits"), self.port, "")
+        need(lambda: tor.try_to_reach(self.onion_of("exits"), self.port, ""), "its own onion", 240)
         self.assertFalse(any(tor.reaches(host, self.port, "", 3) for host in ("127.0.0.1", "pinned.example")))
 
     def test_exits_stay_closed_after_a_stop_though_a_controller_sets_its_own_exclusion(self):
