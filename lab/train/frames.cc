@@ -3,7 +3,7 @@
 
 #include "base/parallel.h"
 #include "lab/train/lessons.h"
-#include "lab/world/dice.h"
+#include "lab/wide/luck.h"
 #include "lab/world/scenario.h"
 #include "log/report.h"
 #include "rule/panels.h"
@@ -54,6 +54,7 @@ class Course {
     unmeasured_ = study.chance(0.03) ? study.between(0.05, 0.45) : 0;
     starved_ = study.chance(0.15) ? study.between(0.2, 0.7) : 0;
     late_ms_ = study.chance(0.3) ? 0 : study.between(0.3, 4);
+    heirs_ = !study.chance(0.35) ? 0 : study.chance(0.6) ? 1 : study.uniform();
     if (!weights.empty()) weights_ = rule6::Weights::from_file(weights);
   }
 
@@ -91,7 +92,7 @@ class Course {
       const wide::Truth& truth = cast[relay];
       Member& member = members_[relay];
       if (!member.truth.listed || member.truth.generation != truth.generation || member.truth.claim != truth.claim)
-        member = {.standing = truth.founder ? rule6::Standing::of_founder(truth.claim.position) : rule6::Standing{}};
+        member = {.standing = truth.founder ? standing_at_launch(relay, truth) : rule6::Standing{}};
       member.truth = truth;
       if (!truth.listed) continue;
       const bool is_asked = !Dice{seed_, 9, relay}.chance(unasked_);
@@ -99,6 +100,25 @@ class Course {
       subjects_.push_back({truth.claim, families_of(relay, truth), member.standing, is_asked});
       listed_.push_back(&member);
     }
+  }
+
+  // Some worlds begin old. Their witnesses are no founders, and have the anchors that generations of proofs leave: no
+  // tighter than their town's, nor than their own line allows. A liar among them moved before any pair remembers.
+  rule6::Standing standing_at_launch(std::size_t relay, const wide::Truth& truth) const {
+    constexpr double kSlowestProvedMs = 13;
+    rule6::Standing standing = rule6::Standing::of_founder(truth.claim.position);
+    wide::Draws own{seed_, 13, relay};
+    if (!own.chance(heirs_)) return standing;
+    if (truth.line_ms > kSlowestProvedMs) return {};
+    const Position place = truth.claim.position;
+    wide::Draws town{seed_, 14, static_cast<std::uint16_t>(place.latitude_tenths / 10),
+                     static_cast<std::uint16_t>(place.longitude_tenths / 10)};
+    const double radius_km = std::max(town.log_between(25, town.chance(0.7) ? 150 : 700) * own.between(1, 1.3),
+                                      truth.line_ms * kFibreKmPerMs);
+    standing.founder = false;
+    standing.record.anchor = rule6::Anchor{place, static_cast<std::uint16_t>(radius_km)};
+    standing.record.tenure = static_cast<std::uint16_t>(own.from_to(100, rule6::Record::kLongestTenure));
+    return standing;
   }
 
   // A study may lack all times of some relays, and of some pairs.
@@ -193,6 +213,7 @@ class Course {
   double unmeasured_ = 0;
   double starved_ = 0;  // The share of its partners that an honest relay leaves unasked.
   double late_ms_ = 0;
+  double heirs_ = 0;  // The share of the first witnesses that are no founders.
   std::uint32_t epoch_ = 0;
   std::vector<Member> members_;
   std::vector<Member*> listed_;

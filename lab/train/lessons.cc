@@ -20,11 +20,16 @@ constexpr std::array<std::string_view, 10> kHeldOut = {"bait",     "stay-behind"
 constexpr std::array<std::string_view, 10> kPatientPlots = {"hamlets", "hamlets",     "anycast",
                                                             "anycast", "quick-hosts", "befriended"};
 
+// Played beside those that the generator draws.
+constexpr std::array<std::string_view, 8> kNamedPlots = {"silent-movers",  "silent-movers", "silent-movers",
+                                                         "slowing-movers", "thin-towns",    "thin-towns",
+                                                         "carried",        "carried"};
+
 class WideLesson final : public Lesson {
  public:
-  explicit WideLesson(const wide::Case& which) : game_(which) {}
+  explicit WideLesson(const wide::Case& which) : game_(which), kind_(which.has_slow_routes ? "routes" : "wide") {}
 
-  std::string name() const override { return fmt::format("wide {}", game_.kinds().front()); }
+  std::string name() const override { return fmt::format("{} {}", kind_, game_.kinds().front()); }
   std::uint32_t epochs() const override { return game_.epochs(); }
   std::span<const wide::Truth> advance() override { return game_.advance(); }
   Measurements measure(const Schedule& schedule) override { return game_.measure(schedule); }
@@ -32,6 +37,7 @@ class WideLesson final : public Lesson {
 
  private:
   wide::Game game_;
+  std::string_view kind_;
 };
 
 class ArenaLesson final : public Lesson {
@@ -125,6 +131,14 @@ std::unique_ptr<Lesson> lesson_of(std::uint64_t seed, const Syllabus& syllabus) 
       which.relays = 300 + random.below(900);
       which.least_epochs = kMostEpochs + random.below(kLongestLesson - kMostEpochs + 1);
       which.plot = kPatientPlots[random.below(kPatientPlots.size())];
+    }
+    if (which.plot.empty() && random.below(4) == 0) which.plot = kNamedPlots[random.below(kNamedPlots.size())];
+    which.has_turnover = random.below(4) == 0;
+    if (which.has_turnover) which.least_epochs = std::max<std::uint32_t>(which.least_epochs, 8 + random.below(10));
+    if (which.plot.empty() && random.below(25) == 0) {
+      which.plot = "calm";
+      which.has_slow_routes = true;
+      which.least_epochs = 10;
     }
     return std::make_unique<WideLesson>(which);
   }

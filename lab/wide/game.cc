@@ -54,6 +54,9 @@ struct Game::State {
     for (Trouble& trouble : draw_troubles(stage.internet.terrain(), stage.honest_by_site(), epochs, draws, kinds)) {
       stage.internet.add(std::move(trouble));
     }
+    for (std::uint32_t left = which.has_slow_routes ? draws.from_to(1, 3) : 0; left > 0; --left)
+      stage.internet.add(draw_slow_route(stage.internet.terrain(), stage.honest_by_site(), epochs, draws));
+    if (which.has_turnover) turnover = draw_turnover(draws);
   }
 
   void pass_the_hour(std::uint32_t relay);
@@ -66,6 +69,7 @@ struct Game::State {
   std::uint32_t epochs;
   Stage stage;
   Plot plot;
+  std::optional<Turnover> turnover;
   std::vector<Truth> truths;
   std::vector<std::uint32_t> roster;
 };
@@ -150,6 +154,7 @@ std::span<const Truth> Game::advance(const std::vector<bool>& verified) {
   Draws honest{stage.key, stage.epoch, 0};
   Draws colluders{stage.key, stage.epoch, 1};
   renew_the_honest(stage, state.plan.slanders_newcomers ? kChurnUnderSlander : stage.internet.habits().churn, honest);
+  if (state.turnover) turn_over(stage, *state.turnover, honest);
   state.plot.direct(stage, verified, colluders);
   if (stage.slander) stage.internet.set_hour(stage.slander->decoy, Owner::kColluder, stage.epoch);
 

@@ -20,6 +20,8 @@ struct Case {
   std::uint32_t most_epochs = 30;
   std::shared_ptr<const Routes> mesh;  // With one, most seeds give a world on its routes.
   std::string plot;                    // One of `plot_names`. By default the seed draws it.
+  bool has_turnover = false;           // The honest are replaced, most of all in small towns, and settle new places.
+  bool has_slow_routes = false;        // The routes between some pairs of towns become a little slower.
 };
 
 std::vector<std::string> plot_names();

@@ -213,6 +213,8 @@ void Plot::direct(Stage& stage, const std::vector<bool>& verified, Draws& draws)
     const Part& part = parts_[relay];
     Actor& actor = stage.cast[relay];
     const bool lies_early = part.start == Start::kWake || part.start == Start::kSpeakUp;
+    if (stage.epoch < actor.begins && actor.rehearsal == Rehearsal::kAsALine)
+      actor.body.line_ms = actor.face.line_ms + actor.feigned_ms * std::min(1.2 * stage.epoch / actor.begins, 1.0);
     if (stage.epoch < actor.begins && !lies_early) continue;
     if (part.start == Start::kChange && stage.epoch == actor.begins) {
       actor.settle(part.face);

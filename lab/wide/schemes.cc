@@ -170,18 +170,27 @@ void vary_the_pose(Scheme& scheme, Draws& draws) {
   if (draws.chance(0.15)) scheme.hosts = draws.from_to(2, 5);
 }
 
+// It leaves unanswered the probes that would expose it, and reports a time that suits its claim.
+void hide_by_silence(Scheme& scheme, Draws& draws) {
+  scheme.conduct.shy = 1;
+  scheme.conduct.slack_ms = draws.log_between(2, 12);
+  scheme.conduct.boasts = draws.chance(0.7);
+  scheme.cover = 0;
+  scheme.feigned_ms = draws.sometimes(0.4, 1, 5);
+}
+
 struct PlotKind {
   enum class When : std::uint8_t { kAny, kLaunch, kRunning };
 
   std::string_view name;
-  double weight;
+  double weight;  // With none it is played only by name.
   When when;
   void (*define)(Plan& plan, Scheme& scheme, Draws& draws);  // Is called with each scheme.
 };
 
 using When = PlotKind::When;
 
-constexpr std::array<PlotKind, 34> kPlotKinds{{
+constexpr std::array<PlotKind, 38> kPlotKinds{{
     {"calm", 10, When::kAny, [](Plan& plan, Scheme& /*scheme*/, Draws& /*draws*/) { plan.colluding = 0; }},
     {"mixed", 26, When::kAny, [](Plan& /*plan*/, Scheme& /*scheme*/, Draws& /*draws*/) {}},
     {"town-takers", 10, When::kLaunch,
@@ -506,6 +515,67 @@ constexpr std::array<PlotKind, 34> kPlotKinds{{
        pose_as_direct(scheme, draws);
        if (draws.chance(0.5)) scheme.conduct.model = Conduct::Model::kTypicalCurve;
        scheme.conduct.haste = draws.between(0.7, 1.7);
+     }},
+    {"silent-movers", 0, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       using enum Aim;
+       take_care(scheme, draws);
+       plan.active = 1;
+       plan.lasts = draws.from_to(5, 12);
+       scheme.aim = draws.one_of({kBusy, kWatchedTowns, kWatchedTowns, kRemoteTowns, kSmallTowns});
+       scheme.towns = draws.one_of({1U, 2U, 4U, 12U});
+       scheme.start = draws.one_of({Start::kShuttle, Start::kShuttle, Start::kMove});
+       scheme.pace = draws.one_of({1U, 3U, 6U});
+       scheme.escorts = draws.between(0.55, 0.95);
+       scheme.outposts = scheme.aside_km = scheme.escorts_km = 0;
+       if (draws.chance(0.8)) scheme.rehearsal = Rehearsal::kNone;
+       if (draws.chance(0.75)) hide_by_silence(scheme, draws);
+       hide_from_afar(scheme, 0.6, draws);
+     }},
+    {"slowing-movers", 0, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       plan.active = std::max(plan.active, 0.4);
+       plan.begins = draws.from_to(4, 12);
+       plan.lasts = draws.from_to(2, 4);
+       scheme.aim = draws.one_of({Aim::kBusy, Aim::kWatchedTowns});
+       scheme.towns = draws.one_of({2U, 6U, 20U});
+       scheme.start = Start::kMove;
+       scheme.rehearsal = Rehearsal::kAsALine;
+       scheme.escorts = draws.between(0.3, 0.8);
+       scheme.outposts = scheme.aside_km = scheme.escorts_km = 0;
+       if (draws.chance(0.5)) hide_by_silence(scheme, draws);
+       scheme.feigned_ms = draws.between(5, 16);
+       scheme.line_spread = 0.2;
+       scheme.cover = 0;
+       plan.flattery = Flattery{.ms = draws.between(9, 14.5), .reach_km = 100, .by_both_ends = true};
+     }},
+    {"thin-towns", 0, When::kAny,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       using enum Start;
+       take_care(scheme, draws);
+       plan.has_lone_towns = true;
+       plan.active = draws.log_between(0.2, 1);
+       plan.lasts = draws.from_to(4, 10);
+       if (draws.chance(0.4)) plan.slander = draws.one_of({Means::kReportDecoy, Means::kReportDecoy, Means::kStall});
+       scheme.aim = draws.one_of({Aim::kSmallTowns, Aim::kSmallTownsOfBusyRegions, Aim::kRemoteTowns});
+       scheme.towns = draws.one_of({3U, 8U, 15U});
+       scheme.start = plan.begins == 0 ? kAtLaunch : draws.one_of({kMove, kMove, kShuttle, kVisit, kJoin});
+       scheme.escorts = draws.sometimes(0.6, 0.1, 0.8);
+       if (draws.chance(0.5)) hide_by_silence(scheme, draws);
+     }},
+    {"carried", 0, When::kRunning,
+     [](Plan& plan, Scheme& scheme, Draws& draws) {
+       take_care(scheme, draws);
+       plan.active = draws.log_between(0.05, 1);
+       plan.lasts = draws.from_to(6, 24);
+       scheme.aim = draws.one_of({Aim::kEmptyPlaces, Aim::kEmptyPlaces, Aim::kRemoteTowns});
+       scheme.towns = draws.one_of({1U, 3U, 10U, 30U});
+       scheme.start = Start::kJoin;
+       scheme.pace = draws.one_of({1U, 6U, 16U});
+       scheme.escorts = scheme.aside_km = 0;
+       scheme.sponsors = draws.log_between(0.02, 0.25);
+       if (draws.chance(0.4)) vary_the_pose(scheme, draws);
      }},
     {"hasty", 2, When::kAny,
      [](Plan& /*plan*/, Scheme& scheme, Draws& draws) {

@@ -35,7 +35,8 @@ struct Conduct {
 };
 
 // How a mover prepares: it slows its answers to the honest to those that it will give from its host.
-enum class Rehearsal : std::uint8_t { kNone, kTowardAll, kTowardOtherTowns, kTowardItsTown, kByDegrees };
+// With the last, its line seems to everybody to grow slower until it is the one that it will feign.
+enum class Rehearsal : std::uint8_t { kNone, kTowardAll, kTowardOtherTowns, kTowardItsTown, kByDegrees, kAsALine };
 
 // What all colluders do to their victims.
 struct Slander {

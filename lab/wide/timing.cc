@@ -43,7 +43,8 @@ Timing lie_to(const Stage& stage, const Actor& liar, const Actor& honest, double
 }
 
 double rehearsed_ms(const Stage& stage, const Actor& mover, const Actor& honest, double real_ms) {
-  if (mover.rehearsal == Rehearsal::kNone || real_ms == kSilence) return real_ms;
+  if (mover.rehearsal == Rehearsal::kNone || mover.rehearsal == Rehearsal::kAsALine || real_ms == kSilence)
+    return real_ms;
   const bool is_neighbour = km_between(mover, honest) <= kOwnTownKm;
   if (mover.rehearsal == (is_neighbour ? Rehearsal::kTowardOtherTowns : Rehearsal::kTowardItsTown)) return real_ms;
   const double coming = std::max(real_ms + mover.feigned_ms, stage.rtt_ms(mover.hosts.front(), honest.body));

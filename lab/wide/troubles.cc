@@ -143,6 +143,28 @@ std::vector<Trouble> draw_troubles(const Terrain& terrain, std::span<const doubl
   return troubles;
 }
 
+Trouble draw_slow_route(const Terrain& terrain, std::span<const double> crowd, std::uint32_t epochs, Draws& draws) {
+  const auto crowd_around = [&](SiteIndex site) {
+    double around = 0;
+    for (SiteIndex other = 0; other < terrain.size(); ++other)
+      around += terrain.km(site, other) > kTownKm && terrain.km(site, other) < 1000 ? crowd[other] : 0;
+    return around;
+  };
+  const SiteIndex one =
+      terrain.lottery([&](SiteIndex site) { return crowd[site] * std::pow(crowd_around(site), 2); }).draw(draws);
+  const Lottery others = terrain.lottery([&](SiteIndex site) {
+    return terrain.km(one, site) > 300 ? crowd[site] / std::pow(terrain.km(one, site), 2) : 0;
+  });
+  Trouble trouble{.effect = Effect::kCongested,
+                  .region = terrain.around(one, kTownKm),
+                  .from = 1 + draws.below(epochs),
+                  .added_ms = draws.log_between(2, 7)};
+  const Region other = terrain.around(others.draw(draws), kTownKm);
+  for (SiteIndex site = 0; site < terrain.size(); ++site) trouble.region[site] = trouble.region[site] || other[site];
+  trouble.until = trouble.from + draws.from_to(2, 10);
+  return trouble;
+}
+
 Trouble draw_cover(Region region, std::uint32_t begins, Draws& draws) {
   Trouble trouble{.effect = draws.one_of({Effect::kDown, Effect::kDown, Effect::kDown, Effect::kMute, Effect::kRerouted,
                                           Effect::kRerouted, Effect::kRerouted, Effect::kSlowLines, Effect::kSlowLines,

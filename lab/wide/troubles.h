@@ -37,6 +37,10 @@ struct Trouble {
 std::vector<Trouble> draw_troubles(const Terrain& terrain, std::span<const double> crowd, std::uint32_t epochs,
                                    Draws& draws, Kinds& kinds);
 
+// The routes between two towns gain a few ms, and no other time changes. The first has other neighbours, or it
+// might as well have moved.
+Trouble draw_slow_route(const Terrain& terrain, std::span<const double> crowd, std::uint32_t epochs, Draws& draws);
+
 // One that hides an attack on the region: it silences or slows the honest there, or the liars feign it.
 Trouble draw_cover(Region region, std::uint32_t begins, Draws& draws);
 

@@ -124,4 +124,37 @@ void renew_the_honest(Stage& stage, double churn, Draws& draws) {
   }
 }
 
+Turnover draw_turnover(Draws& draws) {
+  return {.churn = draws.sometimes(0.5, 0.01, 0.12),
+          .succession = draws.sometimes(0.8, 0.03, 0.2),
+          .settlements = draws.sometimes(0.7, 0.2, 3)};
+}
+
+void turn_over(Stage& stage, const Turnover& turnover, Draws& draws) {
+  constexpr double kSmallSite = 12;
+  renew_the_honest(stage, turnover.churn, draws);
+  const Internet& internet = stage.internet;
+  const std::vector<double> crowd = stage.honest_by_site();
+  const auto can_leave = [&](const Actor& actor) { return !actor.colludes && actor.joins < stage.epoch; };
+  const auto replace = [&](Actor& actor, SiteIndex site, bool at_home) {
+    actor.settle(internet.machine_at(site, at_home ? Line::kHome : Line::kHosted, draws));
+    actor.renew();
+  };
+  for (Actor& actor : stage.cast) {
+    const bool is_due = crowd[actor.body.site] <= kSmallSite && (actor.founder || draws.chance(0.3));
+    if (can_leave(actor) && is_due && draws.chance(turnover.succession))
+      replace(actor, actor.body.site, actor.body.home);
+  }
+  const Lottery vacant = internet.terrain().lottery([&](SiteIndex site) { return crowd[site] == 0 ? 1 : 0; });
+  const double groups = turnover.settlements * static_cast<double>(stage.cast.size()) / 1000;
+  for (auto left = static_cast<int>(groups + draws.uniform()); left > 0; --left) {
+    const SiteIndex site = vacant.draw(draws);
+    for (int settlers = draws.one_of({1, 1, 2, 2, 3, 5}); settlers > 0; --settlers) {
+      Actor& actor = stage.cast[draws.below(stage.cast.size())];
+      if (can_leave(actor) && crowd[actor.body.site] > kSmallSite)
+        replace(actor, site, draws.chance(internet.habits().homes));
+    }
+  }
+}
+
 }  // namespace driftway::wide

@@ -81,6 +81,42 @@ TEST(WideGame, FollowsFromItsSeed) {
   EXPECT_NE(second_reports(1), second_reports(2));
 }
 
+TEST(WideGame, WithTurnoverLeavesFewerFounders) {
+  const auto founders_left = [](bool has_turnover) {
+    std::ptrdiff_t founders = 0;
+    for (std::uint64_t seed = 0; seed < 8; ++seed) {
+      Game game({.seed = seed, .relays = kRelays, .plot = "calm", .has_turnover = has_turnover});
+      for (int epoch = 0; epoch < 20; ++epoch) game.advance();
+      founders += std::ranges::count_if(game.advance(), &Truth::founder);
+    }
+    return founders;
+  };
+  EXPECT_LT(founders_left(true), founders_left(false) * 2 / 3);
+}
+
+TEST(WideGame, WithSlowRoutesSlowsAFewPairsAndSpeedsUpNone) {
+  std::size_t pairs = 0;
+  std::size_t slower = 0;
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    Case which{.seed = seed, .relays = kRelays, .least_epochs = 8, .plot = "calm"};
+    Game usual(which);
+    which.has_slow_routes = true;
+    Game slow(which);
+    for (std::uint32_t epoch = 0; epoch < usual.epochs(); ++epoch) {
+      const Measurements before = next_hour(usual).reports;
+      const Measurements after = next_hour(slow).reports;
+      ASSERT_EQ(after.size(), before.size());
+      pairs += before.size();
+      for (std::size_t entry = 0; entry < before.size(); ++entry) {
+        ASSERT_GE(after[entry].units, before[entry].units);
+        slower += after[entry].units > before[entry].units ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(slower, 0);
+  EXPECT_LT(slower, pairs / 10);
+}
+
 TEST(WideGame, RefusesAnUnknownPlot) { EXPECT_THROW(Game({.plot = "nonsense"}), Error); }
 
 }  // namespace
