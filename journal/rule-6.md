@@ -82,6 +82,8 @@ The switch to 6 itself reads no epoch's outcome. Movers that version 5 took back
 
 ## Next steps
 
+[rule-6-one-network.md](rule-6-one-network.md) has what came of 1, 2, 3 and 5.
+
 1. **Refit behind this proof,** on silent movers, thin towns and aged worlds. The weights believe a mover who hides by silence, and refuse one who pads, so that should close most of the shuttlers. Show them the challenge and the tenure, and drop `founder`. The arena has no aged family yet.
 2. **Win back the jury's price.** One relay with a detour inside its town challenges all the unplaced there, and colluders who ignore small countries cost up to 8 points. Try to discount a juror who has lost relays that other towns place just as before. Check that against slandering escorts. [Old colluders can also disown a young town](bugs/old-colluders-disown-a-young-town.md).
 3. **Shuttlers.** They survive where a few leave a large town, and where friends in the next town forge a bearing of 400.
