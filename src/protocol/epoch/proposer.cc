@@ -124,6 +124,8 @@ std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed) {
   if (needs_a_new_draft(view, is_pressed)) make_draft(view);
   const Inclusion& inclusion = draft_->inclusion;
   std::optional<std::vector<Part>> changes = change_supply_.gather();
+  gossip_.insist_on({Kind::kReport}, inclusion.reports);
+  gossip_.insist_on({Kind::kNonce}, inclusion.nonces);
   if (!changes || lacks_any_of(pool_, inclusion)) return std::nullopt;
   if (!is_pressed && is_thin(*draft_)) return std::nullopt;
   Body body;

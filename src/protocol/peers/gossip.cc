@@ -15,6 +15,11 @@ constexpr std::size_t kOthersToldAtOnce = 16;
 // Small, so that each link shows its progress even on a thin line that many share.
 constexpr std::size_t kItemsPageBytes = 8000;
 
+// A few items are asked of several members at once, and many of one. Nobody more is asked while an eighth come in time.
+constexpr std::size_t kCopiesInsistedOn = 512;
+constexpr std::size_t kMostCopiesOfEach = 4;
+constexpr std::size_t kOneComesIn = 8;
+
 // Takes about a page of parts off the front.
 std::vector<Part> take_page(std::span<Part>& parts) {
   std::vector<Part> page;
@@ -114,6 +119,34 @@ void Gossip::postpone(LinkId link, Topic topic, std::uint32_t slot) {
   slots.add(slot);
   awaited_[{true, topic}] |= slots;
   await({.is_relied_on = true, .topic = topic, .slots = std::move(slots), .link = link});
+}
+
+void Gossip::insist_on(Topic topic, const Bitmap& slots) {
+  const Bitmap lacking = slots - pool_.held(topic);
+  Insistence& insistence = insistence_[topic];
+  if (lacking.empty()) insistence = {};
+  if (lacking.empty() || !outbox_.due(insistence.look_at)) return;
+  const std::size_t count = lacking.count();
+  const std::size_t before = std::exchange(insistence.lacking, count);
+  const bool are_coming = before == 0 ? count > kCopiesInsistedOn : count + before / kOneComesIn < before;
+  // On a thin line they only seem not to come, so the copies must grow rarer.
+  if (!are_coming) insistence.pause = std::min(insistence.pause + outbox_.timeouts.hedge, outbox_.timeouts.request);
+  insistence.look_at = outbox_.now.steady + std::max(insistence.pause, outbox_.timeouts.hedge);
+  if (are_coming) return;
+  std::vector<LinkId> order = members();
+  outbox_.random.shuffle(order);
+  std::vector copies(std::clamp<std::size_t>(kCopiesInsistedOn / count, 1, kMostCopiesOfEach), lacking);
+  for (const LinkId link : order) {
+    Exchange& exchange = exchange_with(link, topic);
+    Bitmap wanted;
+    for (Bitmap& copy : copies) {
+      const Bitmap its_part = (copy & exchange.offered) - exchange.asked - wanted;
+      wanted |= its_part;
+      copy = copy - its_part;
+    }
+    exchange.asked |= wanted;
+    if (!wanted.empty()) outbox_.send(link, Want{epoch_, {topic, wanted}});
+  }
 }
 
 void Gossip::ask_again(Topic topic) {

@@ -30,6 +30,9 @@ class Gossip {
   // The item is likely to come another way, so it is asked for only when a request for it would have run out.
   void postpone(LinkId link, Topic topic, std::uint32_t slot);
 
+  // A leader's block waits for these. So further members that offer them are asked, whatever requests are still open.
+  void insist_on(Topic topic, const Bitmap& slots);
+
   void ask_again(Topic topic);  // For all that peers have offered, and the pool has not taken.
   bool awaits_reports() const;
   std::size_t dealings_on_their_way() const;  // Asked for, and never overdue.
@@ -76,6 +79,12 @@ class Gossip {
     std::size_t gained_by_link = 0;
   };
 
+  struct Insistence {
+    std::size_t lacking = 0;  // At the last look.
+    Milliseconds pause{};
+    SteadyTime look_at;
+  };
+
   Exchange& exchange_with(LinkId link, Topic topic);
   bool carries_reports(const Peer& peer) const;
   bool may_serve(LinkId link) const;
@@ -101,6 +110,7 @@ class Gossip {
   std::map<std::pair<bool, Topic>, Bitmap> awaited_;
   std::map<Topic, Bitmap> originated_;
   std::map<Topic, Bitmap> asked_once_;
+  std::map<Topic, Insistence> insistence_;
   std::deque<Request> requests_;  // Oldest first.
   std::vector<Request> lapsed_;   // Still awaited until the next round, or the quickest liar would take them over.
   // Honest nodes have little to say before the probing ends, but each new link may ask again for all that came early.
