@@ -6,6 +6,7 @@ namespace {
 constexpr std::size_t kMostBytesStraightFromALeader = 64'000;  // To all members together.
 constexpr std::size_t kSteps = 16;                             // Less than one of these is a trickle.
 constexpr std::size_t kMostStepsCounted = 6;                   // The slowest route is longer than most by a third.
+constexpr std::size_t kEarlyShare = 3;                         // A third. Far more than that comes whoever is silent.
 constexpr std::size_t kSparesInOwnRow = 4;                     // All members wait for the one that asks the leader.
 constexpr std::size_t kSparesInOtherRows = 1;
 
@@ -78,11 +79,14 @@ PieceGrid::Requests PieceGrid::due_requests(const Bitmap& lacking, const Bitmap&
 void PieceGrid::put_off(Lull& lull, std::size_t progress, std::size_t goal) const {
   const SteadyTime now = outbox_.now.steady;
   const std::size_t in_a_step = goal / kSteps + 1;
+  lull.made += progress;
   lull.toward_the_next += progress;
   if (lull.toward_the_next < in_a_step) return;
   lull.steps = std::min(lull.steps + lull.toward_the_next / in_a_step, kMostStepsCounted);
   lull.toward_the_next %= in_a_step;
   lull.begins_at = now + std::max<Milliseconds>(2 * (now - began_at_) / lull.steps, shortest_lull_);
+  // Answers that share a line come together at the end, but for the few that had it to themselves.
+  if (kEarlyShare * lull.made < goal) lull.begins_at = std::max(lull.begins_at, now + outbox_.timeouts.request);
 }
 
 void PieceGrid::on_gain(LinkId from, const Bitmap& pieces) {

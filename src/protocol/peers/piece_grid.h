@@ -36,6 +36,7 @@ class PieceGrid {
   struct Lull {
     SteadyTime begins_at;
     std::size_t steps = 0;
+    std::size_t made = 0;
     std::size_t toward_the_next = 0;
   };
   struct Round {
