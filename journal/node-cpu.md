@@ -13,6 +13,8 @@ The figures are from `bench/node/volunteer.py`, on four Intel Xeon cores of a bu
 **That misses the 0.69.** The builds took turns. At 30,000 all of a peer's keys were still checked in one batch, and the final code took 3.26 s, once.
 Without AVX-512 IFMA we expect about 0.8 s more there. The memory grew while the judging was changed, and we did not trace it.
 
+**The table is of a build with curve code of our own, which we then took out.** It decided which signatures a node accepts, had no second reader, and worked only with AVX-512 IFMA. We keep to libraries for cryptography, and so pay those 0.8 s. [Its patch](node-cpu/curve-lanes.patch) is kept. Wherever this page speaks of lanes, it means that build.
+
 ## Where it goes
 
 Seconds at 30,000 relays, by the threads' clocks and by `perf record -e cpu-clock`.

@@ -3,19 +3,15 @@
 #include "beacon/weighted_sum.h"
 
 namespace driftway {
+namespace {
 
-bool sum_has_small_order(std::span<const CurveTerm> terms) try {
-  std::vector<ristretto::Scalar> factors;
-  std::vector<ristretto::Element> points;
-  for (const auto& [point, factor] : terms) {
-    factors.push_back(ristretto::Scalar::decode(factor));
-    points.push_back(ristretto::Element::of_ed25519(point));
-    if (points.back() == ristretto::Element()) return false;
-  }
-  return ristretto::weighted_sum(factors, points) == ristretto::Element();
-} catch (const Invalid&) {
-  return false;
+ristretto::Element point_of_large_order(const ristretto::Encoding& point) {
+  const auto image = ristretto::Element::of_ed25519(point);
+  require(image != ristretto::Element(), "the point has small order");
+  return image;
 }
+
+}  // namespace
 
 // Each equation is weighted by 128 bits of a hash of them all, so that no two errors cancel.
 bool all_hold_cofactored(const Scope& scope, std::span<const SignedBytes> batch) try {
@@ -28,18 +24,16 @@ bool all_hold_cofactored(const Scope& scope, std::span<const SignedBytes> batch)
     challenges.push_back(challenge_of(each.key, scope, each.payload, signatures.back()[0]));
   }
   Random random(hash_of("batch", challenges, signatures), "weights");
-  static const auto kBasePoint =
-      from_hex<PublicKey>("5866666666666666666666666666666666666666666666666666666666666666");
-  Scalar of_base;
-  std::vector<CurveTerm> terms(2 * batch.size() + 1);  // The base point, the keys, and then each R.
+  std::vector<Scalar> factors(1);
+  std::vector points{ristretto::Element::ed25519_base()};
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const Scalar weight = Scalar::reduce(ByteView(random.digest().bytes).first(16));
-    of_base = of_base - weight * Scalar::decode(signatures[index][1]);
-    terms[1 + index] = {batch[index].key.bytes, (weight * Scalar::reduce(challenges[index])).encode()};
-    terms[1 + batch.size() + index] = {signatures[index][0], weight.encode()};
+    factors.front() = factors.front() - weight * Scalar::decode(signatures[index][1]);
+    factors.insert(factors.end(), {weight, weight * Scalar::reduce(challenges[index])});
+    points.insert(points.end(),
+                  {point_of_large_order(signatures[index][0]), point_of_large_order(batch[index].key.bytes)});
   }
-  terms.front() = {kBasePoint.bytes, of_base.encode()};
-  return lanes_find_small_order(terms) || sum_has_small_order(terms);
+  return ristretto::weighted_sum(factors, points) == ristretto::Element();
 } catch (const Invalid&) {
   return false;
 }

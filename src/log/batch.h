@@ -1,4 +1,4 @@
-// Checks many Ed25519 signatures in one sum. That takes half the time of checking each, or a seventh with AVX-512 IFMA.
+// Checks many Ed25519 signatures in one sum, which takes little over half the time of checking each.
 //
 // A sum cannot see a part of small order in R, which `verify` refuses. Only a key's holder can make such a signature.
 // But were it valid in a batch and not alone, that holder could split nodes by how they group what they get. So from
@@ -6,7 +6,6 @@
 #pragma once
 
 #include "base/signing.h"
-#include "log/curve_lanes.h"
 
 namespace driftway {
 
@@ -19,8 +18,5 @@ struct SignedBytes {
 // Whether each has a canonical S, a canonical R and key that are not of small order, and [8][S]B = [8]R + [8][h]A.
 // That holds for all that `verify` takes.
 bool all_hold_cofactored(const Scope& scope, std::span<const SignedBytes> batch);
-
-// What `lanes_find_small_order` finds, by libdecaf, on any processor.
-bool sum_has_small_order(std::span<const CurveTerm> terms);
 
 }  // namespace driftway
