@@ -18,17 +18,19 @@ void lose(Scene& scene, Host nodes) {
   for (Host host = 0; host < nodes; ++host) scene.faults.kill(scene.node(host), kUntilHealed);
 }
 
+bool is_dead(Scene& scene, const PublicKey& key) {
+  return std::ranges::any_of(scene.simulation.machines,
+                             [&](const Machine& each) { return !each.is_up() && each.hosts(key); });
+}
+
 std::ptrdiff_t dead_seats(Scene& scene) {
-  return std::ranges::count_if(scene.state().committee, [&](const Entry& seat) {
-    return std::ranges::any_of(scene.simulation.machines,
-                               [&](const Machine& each) { return !each.is_up() && each.hosts(seat.key); });
-  });
+  return std::ranges::count_if(scene.state().committee, [&](const Entry& seat) { return is_dead(scene, seat.key); });
 }
 
 // No log goes on with over f seats dead, and about one draw in a hundred gives these five nodes so many of 40. Any
 // change of a block's bytes is another draw, so such a one is passed over.
 std::unique_ptr<Scene> after_losing_a_quarter(const std::function<void(Scene&)>& before) {
-  for (std::uint64_t seed = 1;; ++seed) {
+  for (const std::uint64_t seed : {1, 2}) {
     auto scene = std::make_unique<Scene>(twenty_nodes(), lying_colluders(), seed);
     before(*scene);
     const Context& context = *scene->simulation.reference.open().context;
@@ -40,16 +42,22 @@ std::unique_ptr<Scene> after_losing_a_quarter(const std::function<void(Scene&)>&
     lose(*scene, 5);
     return scene;
   }
+  throw Error("two draws in a row gave a quarter of the relays over a third of the seats");
 }
 
 void expect_a_verdict_on_the_survivors(Scene& scene) {
   scene.run_epochs(1);
   const auto verdict = scene.node(16).disk.load<Verdict>(Table::kVerdict, scene.open_epoch() - 1).value();
   EXPECT_TRUE(verdict.complete);
+  const Context& context = *scene.last_sealed().context;
   for (Host host = 5; host < 17; ++host) {
     for (const HostedRelay& relay : scene.node(host).installation.settings.relays) {
-      EXPECT_EQ(verdict.findings.at(find_relay(scene.state().roster, relay.description.id)->value).status,
-                Status::kVerified);
+      const RelayIndex index = find_relay(context.state.roster, relay.description.id).value();
+      // The simulator's rule draws only six partners, and nobody times a relay whose six are all dead.
+      const bool is_timed = std::ranges::any_of(context.schedule.partners_of(index), [&](RelayIndex partner) {
+        return !is_dead(scene, context.state.roster[partner.value].entry.key);
+      });
+      EXPECT_EQ(verdict.findings.at(index.value).status == Status::kVerified, is_timed);
     }
   }
 }
