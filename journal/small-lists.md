@@ -33,6 +33,7 @@ Only the last was built. The others failed on paper, each by an attack that cost
 - **A leader waits for lists that are not bloated,** for up to a second. Bloated is over twice the median, without the tags that the catalogue explains.
 - **Joins that meet in a slot take turns.** In a wave of 2,500, about 95 pairs meet. Half of the members then held the wrong one.
 - **The leader's outline** leaves out the changes of its own list too, and is in tight sets. The leader pays for it once for each member.
+- **A list is its signer's only offer** of reports, changes and tickets to members that are not its neighbours. On real machines those announcements had been as large as the lists, at up to 1.9 MB a member.
 
 ## What each gains
 
@@ -54,6 +55,8 @@ These are single runs of `close_bench --nodes 600 --until-served`, with 205 memb
 | And the tight outline | 0.35 | 0.65 | 215 |
 
 Sending lists whole gained no time here. It spares a member some 600 messages, which cost more on real machines than in the simulator.
+With 3% of the reports absent as well, and 400 µs a message, leaving out the announcements took a member's from 265 to 34 KB, and the wait from 4.34 to 4.25 s.
+At 100,000 relays, with 8,300 joins and 3,125 other changes, 192 members had a quorum's lists after 1.3 s. The wait was 7.9 s, of which 2.9 went to the changes that differ. Each node without a seat then got the block's lists four times over, since its requests were hedged.
 The benchmark fills each pool in an order of its own, as if joins took no turns. So it does not show what the turns gain. They should remove the leader's fetch, which takes 0.28 s here, and the members', which takes 1.1 s.
 
 ## What is left
@@ -61,4 +64,5 @@ The benchmark fills each pool in an order of its own, as if joins took no turns.
 - A block still holds each tag once for each list: 5.6 MB in a full wave, which members hash and write before they vote. Stores and the wire compress it.
 - Colluding seats that show their lists only to the leader, or each member another, make members fetch those as plain pieces. In a full wave that is 1.2 MB. It was not timed.
 - Versions 4 and 5 keep the old lists, since nodes of release 0.5.0 must read them.
+- Lists that were asked for first came packed too. That could [stall a small committee](bugs/a-lost-catalogue-hides-lists.md).
 - A first form of the catalogue was fixed when first needed. A colluder could then have frozen it at the start of an epoch, with one request. It now follows the directory until the node has listed.

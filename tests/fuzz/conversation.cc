@@ -40,10 +40,11 @@ constexpr std::size_t kVerbs = static_cast<std::size_t>(Verb::kLast) + 1;
 constexpr std::size_t kKindsOfMessage = std::variant_size_v<Message>;
 
 // Few of all kinds, but most of what a node keeps of its peers' words is of these.
-const std::array kKindsOfABlock{
-    Message(Outline{}).index(),    Message(ShortOutline{}).index(), Message(ShortLists{}).index(),
-    Message(BlockLists{}).index(), Message(GetOutline{}).index(),   Message(PieceTags{}).index(),
-    Message(GetPieces{}).index(),  Message(Pieces{}).index(),       Message(HavePieces{}).index()};
+const std::array kKindsOfABlock{Message(Outline{}).index(),    Message(ShortOutline{}).index(),
+                                Message(ShortLists{}).index(), Message(BlockLists{}).index(),
+                                Message(GetOutline{}).index(), Message(PieceTags{}).index(),
+                                Message(GetPieces{}).index(),  Message(Pieces{}).index(),
+                                Message(HavePieces{}).index(), Message(TightOutline{}).index()};
 
 struct Scene {
   std::uint8_t life = 0;

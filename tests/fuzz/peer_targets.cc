@@ -2,6 +2,7 @@
 // to slip in there. The node must take them, live out the rest of that life, and then be able to restart.
 #include <set>
 
+#include "files/patch.h"
 #include "protocol/common/pieces.h"
 #include "protocol/peers/short_lists.h"
 #include "tests/fuzz/forger.h"
@@ -110,7 +111,10 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
       if (items != nullptr && items->topic.kind == Kind::kList) {
         sample.emplace_back(moment, shortened(items->epoch, items->parts));
         const Part& list = items->parts.front();
-        const PackedLists packed{items->epoch, body_of<List>(list.bytes), {}, {}, {{{list.slot}, signature_of(list)}}};
+        const Digest of_no_names = hash_of("catalogue", std::vector<ChangeName>());
+        const PackedLists packed{
+            items->epoch, encode(body_of<List>(list.bytes)), of_no_names, {}, {{{list.slot}, signature_of(list)}}};
+        sample.emplace_back(moment, BlockLists{{}, make_patch(encode(items->parts), {})});
         sample.emplace_back(moment, packed);
         sample.emplace_back(moment, GetCatalogue{items->epoch});
         sample.emplace_back(moment, CatalogueNames{items->epoch, {{1, 5, 6}}});

@@ -160,6 +160,10 @@ Message Script::unasked(std::size_t kind, std::size_t choice) const {
     if constexpr (std::same_as<Kind, Items>) held = item(choice);
     if constexpr (std::same_as<Kind, Outline>) held = outline;
     if constexpr (std::same_as<Kind, ShortOutline>) held = {outline, {seat()}};
+    if constexpr (std::same_as<Kind, TightOutline>) {
+      held = {.header = outline.header, .leader = {seat()}};
+      for (const Section section : kSections) held.slots[section] = {outline.slots[section]};
+    }
     if constexpr (std::same_as<Kind, HavePieces>) held.pieces = pieces_of(outline);
     if constexpr (std::same_as<Kind, Holdings>) held = {{{choice}}};
     if constexpr (std::same_as<Kind, ShortLists> || std::same_as<Kind, BlockLists>) {

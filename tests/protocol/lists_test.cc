@@ -70,8 +70,14 @@ class ListsTest : public ::testing::Test {
     return wanted.members();
   }
 
+  static Genesis genesis() {
+    Genesis roomy = small_genesis(10, 4);
+    roomy.most_changes = 128;
+    return roomy;
+  }
+
   static constexpr LinkId kLink{1};
-  std::shared_ptr<const Network> network = std::make_shared<const Network>(small_genesis(10, 4));
+  std::shared_ptr<const Network> network = std::make_shared<const Network>(genesis());
   Context context{network, first_state(network->genesis)};
   Now now{network->genesis.first_close, SteadyTime{std::chrono::hours{1}}};
   MemoryArchive store;
@@ -101,6 +107,30 @@ TEST_F(ListsTest, ASeatCanHaveTheNodeFetchOnlyOneCatalogue) {
   const Catalogue second(context, {{21, 7, 7}});
   EXPECT_EQ(count_of<GetCatalogue>(hear(packed_list(second))), 0);
   EXPECT_THAT(reports_wanted_after(CatalogueNames{{}, second.names()}), IsEmpty());
+}
+
+// The asker may be unable to get this node's catalogue.
+TEST_F(ListsTest, OneThatIsAskedForComesWhole) {
+  Directory directory;
+  for (std::uint32_t id = 100; id < 200; ++id) {
+    directory.by_id[description_of(id).id] = {key_of(id).public_key(), description_of(id).addresses};
+  }
+  node->step(now, DirectoryChanged{std::make_shared<const Directory>(directory)});
+  List list{.changes = Catalogue(context, directory).names(), .is_tight = true};
+  const auto [rivals, end] = std::ranges::unique(list.changes, {}, &ChangeName::slot);
+  list.changes.erase(rivals, end);
+  const Part part{2, encode(Signed<List>::by(key_of(relay_in(2)), context.scope(Purpose::kList), list))};
+  ASSERT_THAT(hear(Items{{}, {Kind::kList}, {part}}).closes, IsEmpty());
+  const Effects answer = hear(Want{{}, {{Kind::kList}, slots_of({part})}});
+  EXPECT_EQ(count_of<PackedLists>(answer), 0);
+  EXPECT_EQ(count_of<Items>(answer), 1);
+}
+
+TEST_F(ListsTest, APackedOneIsNotReadUnlessItIsNeeded) {
+  PackedLists packed = packed_list(Catalogue(context, Directory{}));
+  EXPECT_THAT(reports_wanted_after(packed), ElementsAre(5));
+  packed.rest = {1, 2, 3};
+  EXPECT_THAT(hear(packed).closes, IsEmpty());
 }
 
 TEST_F(ListsTest, ACatalogueIsServedOnceOnALink) {

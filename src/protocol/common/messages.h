@@ -151,6 +151,7 @@ struct Topic {
     return {static_cast<Kind>(static_cast<int>(Kind::kNotarizeVote) + static_cast<int>(vote.kind)), vote.view};
   }
   bool holds_votes() const { return kind >= Kind::kNotarizeVote && kind <= Kind::kFinalizeVote; }
+  bool is_named_by_lists() const { return kind == Kind::kReport || kind == Kind::kChange || kind == Kind::kNonce; }
   bool is_for_everyone() const { return (kind <= Kind::kNonce && kind != Kind::kList) || kind == Kind::kPledge; }
 };
 
@@ -399,7 +400,7 @@ struct PackedLists {
   };
 
   Epoch epoch;
-  List rest;  // Without the names that the catalogue has.
+  Bytes rest;  // The List without the names that the catalogue has. Few bytes can name many, so it is read late.
   Digest catalogue;
   TightSet places;  // Of those names.
   std::vector<Signer> signers;

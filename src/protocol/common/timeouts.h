@@ -26,6 +26,7 @@ struct Timeouts {
   Milliseconds request = share(8, Seconds{2}, Seconds{1});  // Then another peer is asked.
   Milliseconds hedge{300};                                  // A long round trip. Then another peer is asked as well.
   Milliseconds collected_round = 2 * hedge;  // What a round through collectors takes, with the direct ones after it.
+  Milliseconds pushed_lists = request / 3;   // From a member's own list, until it asks for those of linked seats.
   Milliseconds report_progress = share(30, Seconds{10}, Milliseconds{300});
   Milliseconds settle = share(8, Seconds{5});  // A member that has just arrived gathers reports before it lists them.
   Milliseconds heartbeat = share(8, Seconds{25}, Seconds{1});

@@ -150,7 +150,7 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
   } else if (const auto* request = std::get_if<GetCatalogue>(&message)) {
     unpacker_.on_request(link, *request);
   } else if (const auto* catalogue = std::get_if<CatalogueNames>(&message)) {
-    on_expanded(unpacker_.on_catalogue(link, *catalogue), link);
+    on_expanded(unpacker_.on_catalogue(link, *catalogue));
   } else if (const std::optional<Outline> pushed = outline_in(message, pool_)) {
     on_pushed(link, *pushed);
   } else if (const auto* decision = std::get_if<Decision>(&message)) {
@@ -185,12 +185,15 @@ void OpenEpoch::on_pushed(LinkId link, const Outline& outline) {
 
 // A list's signer claims to hold what it names, so no announcement is waited for, or made to it. A peer that only
 // passes the list on claims nothing, and must not be blamed for reports that a colluder made up.
-void OpenEpoch::offer_what_it_names(LinkId link, const Part& list) {
-  if (!peers_.all().at(link).seats.has(list.slot)) return;
+void OpenEpoch::offer_what_it_names(const Part& list) {
+  const std::optional<LinkId> signer = peers_.link_to(Seat{list.slot});
+  if (!signer) return;
   const auto named = body_of<List>(list.bytes);
-  gossip_.on_have(link,
-                  {context_->epoch(), {{{Kind::kReport}, named.reports}, {{Kind::kChange}, named.changed_slots()}}},
-                  progress());
+  gossip_.on_have(
+      *signer,
+      {context_->epoch(),
+       {{{Kind::kReport}, named.reports}, {{Kind::kChange}, named.changed_slots()}, {{Kind::kNonce}, named.nonces}}},
+      progress());
 }
 
 void OpenEpoch::on_items(LinkId link, const Items& items) {
@@ -214,16 +217,16 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
     if (topic.kind == Kind::kNonce) note_unknown_part(Section::kNonces, item.slot);
     pool_.add(topic, item);
     gossip_.on_new_item(link, topic, item);
-    if (topic.kind == Kind::kList) offer_what_it_names(link, item);
+    if (topic.kind == Kind::kList) offer_what_it_names(item);
   }
   gossip_.on_items(link, items);
 }
 
 // A false one may have waited for another peer's list, and must not close that peer's link.
-void OpenEpoch::on_expanded(const std::vector<Part>& lists, std::optional<LinkId> passed_on_by) {
+void OpenEpoch::on_expanded(const std::vector<Part>& lists) {
   for (const Part& list : lists) {
-    const std::optional<LinkId> source = peers_.link_to(Seat{list.slot}).or_else([&] { return passed_on_by; });
-    if (source) objection_to([&] { on_items(*source, {context_->epoch(), {Kind::kList}, {list}}); });
+    const std::optional<LinkId> signer = peers_.link_to(Seat{list.slot});
+    if (signer) objection_to([&] { on_items(*signer, {context_->epoch(), {Kind::kList}, {list}}); });
   }
 }
 

@@ -50,8 +50,8 @@ class OpenEpoch {
   bool has_endorsed() const { return promises_.endorsed() != nullptr; }
   void note_unknown_part(Section section, std::uint32_t slot);
   void on_items(LinkId link, const Items& items);
-  void on_expanded(const std::vector<Part>& lists, std::optional<LinkId> passed_on_by = {});
-  void offer_what_it_names(LinkId link, const Part& list);
+  void on_expanded(const std::vector<Part>& lists);
+  void offer_what_it_names(const Part& list);
   void keep_early_pledges();
   void on_pushed(LinkId link, const Outline& outline);
   void dispatch_arrivals();

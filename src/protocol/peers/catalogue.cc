@@ -61,7 +61,7 @@ PackedLists Catalogue::packed(List list) const {
     packed.places.set.add(place - names_.begin());
     return true;
   });
-  packed.rest = std::move(list);
+  packed.rest = encode(list);
   return packed;
 }
 
@@ -70,9 +70,9 @@ List Catalogue::unpacked(const PackedLists& packed) const {
   std::vector<ChangeName> found;
   for (const std::uint32_t place : packed.places.set.members()) found.push_back(names_[place]);
   require(std::ranges::is_sorted(found), "the catalogue is not ascending");
-  List list = packed.rest;
-  list.changes.clear();
-  std::ranges::merge(packed.rest.changes, found, std::back_inserter(list.changes));
+  auto list = decode<List>(packed.rest);
+  const std::vector<ChangeName> others = std::exchange(list.changes, {});
+  std::ranges::merge(others, found, std::back_inserter(list.changes));
   return list;
 }
 

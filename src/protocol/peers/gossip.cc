@@ -86,10 +86,6 @@ bool Gossip::may_serve(LinkId link) const {
   return peers_.may_serve(link) && (!peers_.is_probing() || while_probing_.available(outbox_.now.steady));
 }
 
-bool Gossip::are_both_seated(LinkId link) const {
-  return peers_.overlay().roles().is_member() && !peers_.all().at(link).seats.empty();
-}
-
 void Gossip::serve(LinkId link, Topic topic, Exchange& exchange) {
   if (!exchange.owed.empty() && may_serve(link)) {
     exchange.owed = exchange.owed & pool_.held(topic);
@@ -97,9 +93,7 @@ void Gossip::serve(LinkId link, Topic topic, Exchange& exchange) {
     for (std::span rest(parts); !rest.empty() && may_serve(link);) {
       Items page{epoch_, topic, take_page(rest)};
       exchange.served |= slots_of(page.parts);
-      const bool may_pack = topic.kind == Kind::kList && page.parts.size() == 1 && are_both_seated(link);
-      std::optional<Message> packed = may_pack ? list_forms_.packed(page.parts) : std::nullopt;
-      const std::size_t bytes = outbox_.send(std::span(&link, 1), std::move(packed).value_or(std::move(page)));
+      const std::size_t bytes = outbox_.send(std::span(&link, 1), std::move(page));
       peers_.charge(link, bytes);
       if (peers_.is_probing()) while_probing_.spend(outbox_.now.steady, bytes);
     }
@@ -230,10 +224,16 @@ void Gossip::push_to_members(const Outline& outline, Seat leader) const {
   outbox_.send(members(), shortest_form_of(outline, leader, pool_));
 }
 
+void Gossip::note_list_pushed(const std::vector<LinkId>& links) {
+  lists_are_pushed_until_ = outbox_.now.steady + outbox_.timeouts.pushed_lists;
+  if (has_tight_lists(peers_.overlay().context())) listed_to_.insert(links.begin(), links.end());
+}
+
 void Gossip::push_to_members(Topic topic, std::vector<Part> parts) {
   const bool has_time = judging_ends_ > outbox_.now.steady + outbox_.timeouts.collected_round;
   const std::vector<LinkId> links = has_time ? narrowed_to_collectors(peers_, members(), topic) : members();
   if (topic.kind == Kind::kList) {
+    note_list_pushed(links);
     const auto smaller = list_forms_.to_push(parts);
     if (smaller) return void(outbox_.send(links, *smaller));
   }
@@ -279,10 +279,15 @@ void Gossip::announce(const Progress& own) {
   }
 }
 
+// A member takes a list as its signer's offer of what it names, and a block needs nothing else of those kinds.
+// Neighbours are told all the same, so that every item spreads whatever becomes of the lists.
 bool Gossip::announce_to(LinkId link, const Peer& peer) {
   Have have{epoch_};
+  const bool has_own_list =
+      listed_to_.contains(link) && !peer.seats.empty() && !peer.overlay && !peer.progress->overlay;
   for (const auto& [topic, slots] : pool_.topics()) {
     if (!takes_topic(*peer.progress, topic) || (topic.is_for_everyone() && !carries_reports(peer))) continue;
+    if (has_own_list && topic.is_named_by_lists()) continue;
     Exchange& exchange = exchange_with(link, topic);
     if (peer.overlay && originated_.contains(topic)) {
       exchange.owed |= originated_.at(topic) - exchange.offered - exchange.served;
@@ -319,6 +324,11 @@ void Gossip::ask_for(LinkId link, const TopicSlots& offered, bool is_relied_on, 
     Bitmap current;
     current.add(std::min(own.view.value, kMostViews - 1));
     slots = slots & current;
+  }
+  // The other members are sending theirs too, and a copy that is asked for comes whole.
+  if (topic.kind == Kind::kList && !slots.empty() && outbox_.now.steady < lists_are_pushed_until_) {
+    const Bitmap unpushed = slots - seats_linked_besides(link) - peers_.all().at(link).seats;
+    round_is_needed_ |= std::exchange(slots, unpushed) != unpushed;
   }
   if (topic.holds_votes() && !slots.empty()) slots = slots - postpone_pushed(link, topic, slots);
   if (topic.kind == Kind::kDealing && !slots.empty() && dealings_.is_needed() && !own.needs_dealings &&

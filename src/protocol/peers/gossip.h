@@ -88,7 +88,7 @@ class Gossip {
   Exchange& exchange_with(LinkId link, Topic topic);
   bool carries_reports(const Peer& peer) const;
   bool may_serve(LinkId link) const;
-  bool are_both_seated(LinkId link) const;
+  void note_list_pushed(const std::vector<LinkId>& links);
   void serve(LinkId link, Topic topic, Exchange& exchange);
   void announce(const Progress& own);
   bool announce_to(LinkId link, const Peer& peer);  // Whether there was news for it.
@@ -120,6 +120,8 @@ class Gossip {
   DealingChoice dealings_{outbox_, peers_.overlay().context()};
   std::set<Topic> sated_;
   SteadyTime judging_ends_;
+  SteadyTime lists_are_pushed_until_;
+  std::set<LinkId> listed_to_;
   ListForms list_forms_{outbox_, peers_, epoch_};
   View asked_in_;
   bool round_is_needed_ = false;

@@ -12,7 +12,7 @@ constexpr std::size_t kMostBytesOfALooseListPushed = 4000;
 }  // namespace
 
 void ListForms::on_new_item(Topic topic) {
-  if (topic.kind != Kind::kReport && topic.kind != Kind::kChange && topic.kind != Kind::kNonce) return;
+  if (!topic.is_named_by_lists()) return;
   if (last_arrivals_.size() == kArrivalsThatSplit) last_arrivals_.pop_front();
   last_arrivals_.push_back(outbox_.now.steady);
 }

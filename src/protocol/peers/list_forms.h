@@ -3,7 +3,7 @@
 //
 // - A list with many tags is *packed*: see catalogue.h.
 // - One that receivers are likely to have the like of is *short*: see short_lists.h.
-// - Any other goes whole.
+// - Any other goes whole. So does one that is asked for, which is what the other forms fall back on.
 #pragma once
 
 #include <deque>
@@ -19,15 +19,16 @@ class ListForms {
 
   void on_new_item(Topic topic);
 
-  // Each is empty if the lists should go whole. They are alike but for their signatures.
+  // Empty if they should go whole. They are alike but for their signatures.
   std::optional<Message> to_push(const std::vector<Part>& own_lists);
-  std::optional<Message> packed(const std::vector<Part>& lists);
 
   std::size_t packed_size(const Part& list);  // Without the tags that the node's directory explains.
 
   const Catalogue& own_catalogue();  // It follows the directory until the node has packed its own list.
 
  private:
+  std::optional<Message> packed(const std::vector<Part>& lists);
+
   const Outbox& outbox_;
   const Peers& peers_;
   Epoch epoch_;

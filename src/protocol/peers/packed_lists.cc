@@ -37,11 +37,9 @@ std::vector<Part> ListUnpacker::on_packed(LinkId link, const PackedLists& packed
   Sender* sender = sender_of(link, packed.epoch);
   if (sender == nullptr) return {};
   const Context& context = peers_.overlay().context();
-  const ChangeQuota quota = ChangeQuota::of(context);
-  require(packed.rest.is_tight, "the list has the form of other rules");
-  require(packed.rest.changes.size() + packed.places.set.count() <= quota.of_relays + quota.of_joins,
-          "the list names too many changes");
-  require(packed.signers.size() <= context.keys.size(), "the list has too many signers");
+  require(packed.signers.size() <= context.keys.size() &&
+              packed.rest.size() <= largest_list_bytes(context.genesis(), context.state.roster.size()),
+          "the list is too long");
   const Catalogue* catalogue = &gossip_.list_forms().own_catalogue();
   if (catalogue->hash() != packed.catalogue) {
     catalogue = fetched_.contains(packed.catalogue) ? &fetched_.at(packed.catalogue) : nullptr;
@@ -52,19 +50,14 @@ std::vector<Part> ListUnpacker::on_packed(LinkId link, const PackedLists& packed
   return whole;
 }
 
-// What is not kept here is announced later, like any item.
+// If the catalogue never comes, the list is announced and fetched whole, like any item.
 void ListUnpacker::await_catalogue(LinkId link, Sender& sender, const PackedLists& packed) {
-  const Context& context = peers_.overlay().context();
-  const bool is_first = !sender.catalogue;
-  if (is_first) sender.catalogue = packed.catalogue;
-  if (sender.catalogue != packed.catalogue ||
-      sender.waiting_bytes > largest_list_bytes(context.genesis(), context.state.roster.size())) {
-    return;
-  }
-  sender.waiting_bytes += sender.waiting.emplace_back(encode(packed)).size();
-  // The first senders may be colluders who do not answer. One that sends more has been asked for them.
+  if (sender.catalogue) return;
+  sender.catalogue = packed.catalogue;
+  sender.waiting = packed;
+  // The first senders may be colluders who do not answer.
   const std::size_t namers = std::ranges::count(std::views::values(senders_), sender.catalogue, &Sender::catalogue);
-  if (!is_first || std::has_single_bit(namers)) outbox_.send(link, GetCatalogue{context.epoch()});
+  if (std::has_single_bit(namers)) outbox_.send(link, GetCatalogue{packed.epoch});
 }
 
 void ListUnpacker::on_request(LinkId link, const GetCatalogue& request) {
@@ -84,9 +77,7 @@ std::vector<Part> ListUnpacker::on_catalogue(LinkId link, const CatalogueNames& 
   std::vector<Part> whole;
   for (Sender& other : std::views::values(senders_)) {
     if (other.catalogue != catalogue.hash()) continue;
-    for (const Bytes& packed : std::exchange(other.waiting, {})) {
-      objection_to([&] { unpack(catalogue, decode<PackedLists>(packed), pool_.held(kPooledLists), whole); });
-    }
+    objection_to([&] { unpack(catalogue, std::exchange(other.waiting, {}), pool_.held(kPooledLists), whole); });
   }
   return whole;
 }

@@ -5,7 +5,7 @@
 namespace driftway {
 
 // Makes packed lists whole again, and trades the catalogues that this takes. Only seats are heard, and each can have
-// the node keep one catalogue, and about one list that waits for it.
+// the node keep one catalogue, and one list that waits for it.
 class ListUnpacker {
  public:
   ListUnpacker(Outbox& outbox, Peers& peers, const Pool& pool, Gossip& gossip)
@@ -20,8 +20,7 @@ class ListUnpacker {
  private:
   struct Sender {
     std::optional<Digest> catalogue;  // The first that it named, of those that this node lacked.
-    std::vector<Bytes> waiting;       // Each a PackedLists, which takes less room so.
-    std::size_t waiting_bytes = 0;
+    PackedLists waiting;
     std::optional<LinkId> served_on;
   };
 
