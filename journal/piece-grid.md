@@ -33,6 +33,7 @@ Seconds from the proposal to the notarization, at the median member. In the seco
 | A silent source is replaced while other pieces still come | 1.59 | 2.10 | 1.45 |
 | Equal columns, longer lulls, replacements spread over the row, and signatures checked as pieces come | 1.23 | 1.64 | 0.79 |
 
+The finished program takes 1.32 and 1.80 s. It has the mends under *What failed*, and its votes go through collectors, which the rows above lack.
 The last row's changes were measured together. Of them, the early check took the step from block to vote from 0.10 s to 0.02.
 With 600 late reports as well, the time went from 2.27 to 1.40 s. A member then sends 130 messages about pieces, where it sent 980.
 
@@ -59,7 +60,6 @@ When colluders offer only what they hold, it gains nothing: 0.91 s against 0.90,
 ## What failed
 
 - **Taking any lull for silence.** At 100,000 relays the leader's answers share its line for a second, and end together. Members asked the spares meanwhile, took in 3.0 MB, and needed 5.3 s. A lull now lasts 2 s until a third has come.
-  The runs at 30,000 relays were made before that change.
 - **Asking for every piece of the other sections too.** The tags in a request for 1,024 slots of changes are 2 KB, so a few rival changes cost each member 75 KB. That tree asks the leader for tags, as before.
 - **Quick rounds on very thin lines.** At 125 kbit/s after a stall, the copies that they caused held up the votes, and recovery took up to 120 s for 24. Now the first wait follows the rate that the line has shown, spares are asked only in the first 2 s, a needless request is withdrawn, and seats that have not listed are served last.
   Twelve seeds of that case take 28.8 s on average, against 27.7 before. Three take over 35 s, where two did.
