@@ -11,7 +11,7 @@ std::size_t memory_limit_bytes(const std::filesystem::path& root = "/");
 std::size_t swap_bytes();
 
 // A node's peak as it closes an epoch, with no route in use. docs/performance.md has the measurements.
-constexpr std::size_t memory_needed_bytes(std::size_t relays) { return (40 << 20) + relays * 5'600; }
+constexpr std::size_t memory_needed_bytes(std::size_t relays) { return (40 << 20) + relays * 6'000; }
 
 // Throws Error if the memory and swap cannot hold such a roster. The kernel would end the node without a word.
 void require_memory_for(std::size_t relays, std::size_t bytes = memory_limit_bytes() + swap_bytes());

@@ -98,7 +98,7 @@ TEST(Memory, ARosterThatOutgrowsItIsFirstATroubleAndThenRefused) {
     EXPECT_NO_THROW(require_memory_for(relays, sources.memory_bytes));
   }
   EXPECT_THAT(failure_of([&] { require_memory_for(kMostRelays, sources.memory_bytes); }),
-              testing::HasSubstr("needs 1441 MB"));
+              testing::HasSubstr("needs 1541 MB"));
 }
 
 RenderCache::Render body_of_size(std::size_t bytes) {

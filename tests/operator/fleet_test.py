@@ -156,7 +156,8 @@ class Fleet(OperatorTest):
                 if subprocess.run(command, capture_output=True, env=environment, check=False).returncode != -9:
                     break
                 kills += 1
-                shutil.copytree(self.folder / "nodes", self.folder / "other")
+                follows_links = all(file.exists() for file in (self.folder / "nodes/a/keys").iterdir())
+                shutil.copytree(self.folder / "nodes", self.folder / "other", symlinks=not follows_links)
                 listed = self.init(*rows)
                 self.assertEqual((listed, self.hosted()), ({id: (listed | keys)[id] for id in listed}, hosted))
                 self.assertEqual(self.init(*other_rows, folder="other"), keys)

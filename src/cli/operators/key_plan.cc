@@ -157,13 +157,17 @@ void KeyPlan::note_old_copies(const NodePlan& plan, const RelayConfig& relay) {
     if (std::error_code absent; is_inside && !needed_.contains(copy) && !fs::equivalent(copy, own, absent) &&
                                 is_the_same(read_key_file(copy))) {
       old_copies_.insert(copy);
-      if (copy != in_full(folder, usual_key_file(id))) links_[in_full(folder, link_to_old_file(id))] = copy;
+      const fs::path link = in_full(folder, link_to_old_file(id));
+      if (copy != in_full(folder, usual_key_file(id)) && copy != link) links_[link] = copy;
     }
   };
   if (const auto folders = folders_with_.find(link_to_old_file(id)); folders != folders_with_.end()) {
     for (const fs::path& folder : folders->second) {
       const fs::path link = in_full(folder, folders->first);
-      if (!fs::is_symlink(link)) continue;
+      if (!fs::is_symlink(link)) {  // The folder was copied by a program that follows links.
+        note(folder, folders->first);
+        continue;
+      }
       links_[link];
       if (fs::exists(link)) note(folder, "keys" / fs::read_symlink(link));
     }
@@ -221,7 +225,7 @@ void KeyPlan::supply() const {
     write_key_files(*keys);
   }
   for (const auto& [link, file] : links_) {
-    if (file.empty() || fs::is_symlink(link)) continue;
+    if (file.empty() || fs::exists(fs::symlink_status(link))) continue;
     make_folder(link.parent_path());
     fs::create_symlink(file.lexically_relative(link.parent_path()), link);
     sync_folder_of(link);
@@ -232,7 +236,7 @@ void KeyPlan::remove_old_copies() const {
   for (const fs::path& file : old_copies_) fs::remove(file);
   for (const auto& [link, file] : links_) {
     if (!file.empty()) sync_folder_of(file);
-    fs::remove(link);
+    if (fs::is_symlink(link)) fs::remove(link);
   }
 }
 
