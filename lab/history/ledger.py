@@ -13,6 +13,7 @@ from verify import Reader, decode, digest, require
 
 REPORT_PURPOSE, LIST_PURPOSE = 2, 5
 SIGNATURE_BYTES = 64
+TIGHT_LIST = b"\x82\0"
 WIDEST_SHOWN_KM = 3000
 # For each section after the reports: its pieces, and the slots in each.
 PIECES = ((512, 2), (512, 2), (288, 1024), (256, 1024))
@@ -48,8 +49,27 @@ def root_of(level: list[bytes]) -> bytes:
     return level[0]
 
 
+def read_tight(r: Reader) -> list[int]:
+    runs = r.count()
+    if not runs:
+        return []
+    widths = r.unsigned(1), r.unsigned(1)
+    bits = "".join(f"{byte:08b}"[::-1] for byte in r.counted())
+    numbers: list[int] = []
+    at, edge = 0, -1
+    for place, width in enumerate(widths * runs):
+        one = bits.index("1", at)
+        step = 1 + ((one - at) << width) + int("0" + bits[one + width : one : -1], 2)
+        numbers += range(edge, edge + step) if place % 2 else []
+        at, edge = one + 1 + width, edge + step
+    return numbers
+
+
 def reports_named_by(signed_list: bytes, is_new_form: bool) -> list[int]:
     r = Reader(signed_list[10 if is_new_form else 8 :])
+    if is_new_form and signed_list[8:10] == TIGHT_LIST:
+        read_tight(r)
+        return read_tight(r)
     if not is_new_form or r.unsigned(1) == 0:
         return list(r.runs())
     return [8 * at + bit for at, byte in enumerate(r.counted()) for bit in range(8) if byte >> bit & 1]
