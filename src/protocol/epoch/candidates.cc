@@ -72,7 +72,7 @@ void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
   if (!pursuing_final_ && fetch.puzzle().is_too_large()) return refuse(hash, "it is larger than any valid one");
   for (const auto& [leader, from] : pushed_) {
     const auto& [link, pushed] = from;
-    if (!is_new || pushed.header.hash() != hash) continue;
+    if (!is_new || pushed.header.hash() != hash || (!pursuing_final_ && leader != proposers_.at(hash))) continue;
     if (!takes(pushed.header)) return;
     std::optional<Block> block;
     peers_.on_behalf_of(link, [&] { block = fetch.begin_with(link, pushed); });

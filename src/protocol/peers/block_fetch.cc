@@ -34,20 +34,26 @@ void BlockFetch::ask(bool is_final, std::optional<LinkId> proposer) {
   if (const Outline* outline = pieces_->needs_guide() ? nullptr : puzzle_->outline_that_needs_tags()) {
     std::vector<LinkId> links = holders;
     if (proposer && std::ranges::count(links, *proposer) == 0) links.push_back(*proposer);
-    attempts_.advance(links, proposer, [&](Attempt& next) { ask_for_tags(next, *outline); });
+    // A peer answers only for its own outline: its true tags need not fit another's.
+    attempts_.advance(links, proposer, [&](Attempt& next) {
+      next.link() == pushed_by_ ? ask_for_tags(next, *outline) : ask_for_outline(next);
+    });
   }
   if (!pieces_->needs_guide()) return;
-  attempts_.advance(holders, proposer, [this](Attempt& next) {
-    next.has_outline = false;
-    next.lists = {};
-    next.ask(GetOutline{epoch_, hash_});
-  });
+  attempts_.advance(holders, proposer, [this](Attempt& next) { ask_for_outline(next); });
+}
+
+void BlockFetch::ask_for_outline(Attempt& attempt) {
+  attempt.has_outline = false;
+  attempt.lists = {};
+  attempt.ask(GetOutline{epoch_, hash_});
 }
 
 std::optional<Block> BlockFetch::begin_with(LinkId link, const Outline& pushed) {
   if (attempts_.has_begun() || puzzle_->has_guide() || !peers_.all().contains(link)) return std::nullopt;
   note_informant(link);
   if (!pushed.header.has_parts_tree) return std::nullopt;
+  pushed_by_ = link;
   puzzle_->add_guide(pushed);
   return follow_guide();
 }

@@ -55,6 +55,7 @@ class BlockFetch {
   std::optional<Block> on_outline(Attempt& attempt, const Outline& outline);
   std::optional<Block> finish();
   std::optional<Block> follow_guide();  // That has just been added.
+  void ask_for_outline(Attempt& attempt);
   void ask_for_tags(Attempt& attempt, const Outline& outline);
   std::optional<Block> assemble(const Outline& outline, const PartsBySlot& beside_pool) const;  // Unchecked.
   std::optional<Block> on_piece_tags(LinkId link, const PieceTags& tags);
@@ -68,6 +69,7 @@ class BlockFetch {
   Digest hash_;
   std::optional<PiecePuzzle> puzzle_;  // Both are always there.
   std::optional<PieceFetch> pieces_;
+  std::optional<LinkId> pushed_by_;
   std::set<LinkId> informants_;  // Those that have said anything of the block's pieces.
   std::map<LinkId, std::pair<Outline, std::uint64_t>> awaiting_tags_;  // With the salt. They count however late.
 };

@@ -290,6 +290,28 @@ TEST_F(ProposedBlockTest, IsNotMadeByAnOutlineThatLeavesAPartOut) {
   }
 }
 
+TEST_F(ProposedBlockTest, DropsNoHonestHolderForTheOutlineOfALeaderThatThenFallsSilent) {
+  propose(3000);
+  hold_block(7);
+  scripts.at({1}).first = [](const Message& /*request*/) { return std::nullopt; };
+  add_peer(serving(block));
+  Outline forged = Outline::of(block);
+  forged.slots[Section::kLists].remove(0);
+  forged.slots[Section::kLists].remove(1);
+  BlockFetch fetch(outbox, peers, pool, {}, kSeats, block.header.hash());
+  std::optional<Block> fetched = fetch.begin_with({1}, forged);
+  const Milliseconds took = run(
+      [&](LinkId link, const Message& message) {
+        if (!fetched) fetched = fetch.on_message(link, message);
+      },
+      [&] {
+        if (!fetched) fetch.advance(true, LinkId{1});
+        return fetched.has_value() || !peers.all().contains({2});
+      });
+  EXPECT_TRUE(peers.all().contains({2}));
+  EXPECT_LT(took, outbox.timeouts.request);
+}
+
 TEST_F(ProposedBlockTest, TurnsToTagsAsSoonAsAPieceComesWithoutAPath) {
   propose(3000);
   hold_block(7);
