@@ -54,6 +54,9 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [forecast](forecast.md): Judge before the close.
 - [wait](wait.md): The floor of the wait for a verdict, and each step towards it.
 - [small-lists](small-lists.md): Lists that do not grow with the roster's changes, by a catalogue of the directory.
+- [collectors](collectors.md): Tell fewer members of each step, and use collectors only behind a judging, since they slow a calm close.
+- [piece-grid](piece-grid.md): A proposal's differing pieces travel along a grid of members.
+- [judging-again](judging-again.md): What a late report leaves unchanged, what each change to the judging gains, and its floors.
 - [serving-on-the-seal](serving-on-the-seal.md): Nodes push the hourly file, serve it at once, and judge afterwards.
 - [cost-of-the-mends](cost-of-the-mends.md): What the fixes of 0.4.0 cost the hourly epoch.
 - [wrong-clocks](wrong-clocks.md): Keep the close that the log names, unless wrong clocks have put it far away.
@@ -72,6 +75,8 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 ### The node
 
+- [saturated-hosts](saturated-hosts.md): Probes that fill their own host slow down, or testify to nothing.
+- [node-cpu](node-cpu.md): Where a node's CPU goes, and the curve code that we took out again.
 - [budgets](budgets.md): A budget for whatever a stranger sends.
 - [containing-peers](containing-peers.md): What a failure over a peer's bytes may cost.
 - [probes](probes.md): Timing partners on a busy machine.
@@ -130,6 +135,9 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 Each describes the code of its day.
 
+- [close-on-machines](close-on-machines.md): The close with 231 members on 240 machines, beside release 0.5.0.
+- [close-baseline](close-baseline.md): Where release 0.5.0's wait went, with a control for each cause.
+- [rule-6-one-network](rule-6-one-network.md): A refit behind version 6's proof, which we did not ship.
 - [large-losses](large-losses.md): Losing a quarter of the relays or more, and over 15% colluding.
 - [large-rosters](large-rosters.md): A live network of 90,000 relays.
 - [separate-machines](separate-machines.md): Runs on up to 937 machines, and version 3 with 30,000 relays on 500.

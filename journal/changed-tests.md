@@ -419,3 +419,15 @@ One model judged f2bb8bc8 and 7516c15a, and ran the seven scenarios to see which
 | `SlowLines.ThatShowOnlyInTheirTownDoNotRefuseIt` | **Not as it was filed,** under liars. It has no attacker. |
 
 It agreed with four lower floors for the honest in the arena: `spread` from 94.0 to 93.7%, `late-movers` from 94.7 to 94.6%, a region's outage from 92.3 to 91.9%, and `thin` from 95 to 94.3%. It found **no need shown** for `shunning`, from 95 to 90.9%. Those last two had kept the promise.
+
+## While the close was made faster
+
+A model that wrote none of the changes read them all. Those not named here only added checks, or moved code.
+
+| Change | Judgement |
+|---|---|
+| The two tests of a lost quarter pass over a first draw that gives the dead over f seats. Seed 1 had come to give them 14 of 40. | As strict on the draws that they keep, though it is a change of seed after a failure. At the reader's request the search ends after two. |
+| `exits_stay_closed_after_a_stop` was an expected failure that looked for a leak for 300 s. It now tries three hosts for 5 s each, on more Tors. | **Weaker in time,** and wider otherwise. Its author saw the old build fail it. |
+| `false_delta_test` keeps its 250 MB for the case as found, and allows two new cases 380. | Those two would **fail the old bound,** at 266 and 319 MB. |
+| `ThatAnEarlierReleaseFiled…` no longer checks that its set-up erased one key. | Stricter on the result, but it cannot tell whether its index still differs from a new one. |
+| The test of pieces' turns went with them, for one of the grid's routes. | As strict on "each piece once". Nothing there checks that after stalls every member may ask. |
