@@ -90,9 +90,9 @@ DIVERT(verify, "_ZN8driftway6verifyERKNS_6OpaqueINS_12PublicKeyTagELm32EEERKNS_5
 DIVERT(sum, "_ZN8driftway15summed_dealingsERKNS_9BySectionISt6vectorINS_4PartESaIS2_EEEE", decltype(summed_dealings));
 DIVERT(opening, "_ZN8driftway14verify_openingERKNS_7SharingERKNS_15EncryptedSharesENS_6NumberINS_7SeatTagEjEERKNS_7OpeningE", decltype(verify_opening));
 DIVERT(beacon, "_ZN8driftway13reveal_beaconERKNS_7SharingERKSt3mapINS_6NumberINS_7SeatTagEjEENS_7OpeningESt4lessIS6_ESaISt4pairIKS6_S7_EEE", decltype(reveal_beacon));
-DIVERT(digest, "_ZN8driftway12piece_digestERKNS_6HeaderEjSt4spanIKPKNS_4PartELm18446744073709551615EERKNS_4PoolE", decltype(piece_digest));
+DIVERT(digest, "_ZN8driftway12piece_digestERKNS_6HeaderEjSt4spanIKPKNS_4PartELm18446744073709551615EE", decltype(piece_digest));
 DIVERT(matches, "_ZNK8driftway5Block19body_matches_headerEv", bool(const Block*));
-DIVERT(pieced, "_ZN8driftway11PiecedBlockC1ESt10shared_ptrIKNS_5BlockEERKNS_4PoolE", void(PiecedBlock*, std::shared_ptr<const Block>, const Pool&));
+DIVERT(pieced, "_ZN8driftway11PiecedBlockC1ESt10shared_ptrIKNS_5BlockEE", void(PiecedBlock*, std::shared_ptr<const Block>));
 DIVERT(measurements, "_ZN8driftway15measurements_ofERKNS_7ContextERKNS_9BySectionISt6vectorINS_4PartESaIS5_EEEE", decltype(measurements_of));
 DIVERT(judgement, "_ZN8driftway12judgement_ofERKNS_7ContextERKSt6vectorINS_9RoundTripESaIS4_EERKSt8functionIFNS_10AssessmentES8_EE", decltype(judgement_of));
 DIVERT(ruling, "_ZN8driftway7rule_onERKNS_7ContextERKNS_5BlockENS_10AssessmentE", Ruling(const Context&, const Block&, Assessment));
@@ -153,10 +153,10 @@ Digest shared_beacon(const Sharing& sharing, const std::map<Seat, Opening>& open
   return remembered(sharing.epoch.value, [&] { return real_beacon(sharing, openings); });
 }
 
-Digest shared_digest(const Header& header, std::uint32_t number, std::span<const Part* const> parts, const Pool& pool) {
+Digest shared_digest(const Header& header, std::uint32_t number, std::span<const Part* const> parts) {
   std::uint64_t key = number;
   for (const Part* part : parts) key += key_of(*part);
-  return remembered(key, [&] { return real_digest(header, number, parts, pool); });
+  return remembered(key, [&] { return real_digest(header, number, parts); });
 }
 
 bool shared_matches(const Block* block) {
@@ -165,10 +165,10 @@ bool shared_matches(const Block* block) {
   return remembered(key, [&] { return real_matches(block); });
 }
 
-void shared_pieced(PiecedBlock* pieced, std::shared_ptr<const Block> block, const Pool& pool) {
+void shared_pieced(PiecedBlock* pieced, std::shared_ptr<const Block> block) {
   const PiecedBlock* first = remembered(key_of(block->header), [&] {
     PiecedBlock* kept = std::allocator<PiecedBlock>().allocate(1);
-    real_pieced(kept, std::move(block), pool);
+    real_pieced(kept, std::move(block));
     return kept;
   });
   std::construct_at(pieced, *first);

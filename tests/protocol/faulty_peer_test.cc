@@ -1,7 +1,6 @@
 // One real member, and a peer that may hold the leader's key.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <ranges>
 
 #include "protocol/common/pieces.h"
 #include "protocol/protocol.h"
@@ -47,10 +46,9 @@ class FaultyPeer : public ::testing::Test {
     give(Tick{});
   }
 
-  // Jobs never finish by themselves.
+  // Jobs never finish.
   void give(Event event) {
-    Effects effects = node->step(now, std::move(event));
-    std::ranges::move(effects.jobs, std::back_inserter(jobs));
+    const Effects effects = node->step(now, std::move(event));
     store.base.commit(effects.writes);
     for (const Send& send : effects.sends) heard[send.link].push_back(decode<Message>(*send.message));
     closed.insert(effects.closes.begin(), effects.closes.end());
@@ -135,7 +133,6 @@ class FaultyPeer : public ::testing::Test {
   std::uint64_t links = 0;
   int outlines = 0;
   std::map<LinkId, std::vector<Message>> heard;
-  std::vector<Job> jobs;
   std::set<LinkId> closed;
   std::vector<std::string> warnings;
 };
@@ -204,88 +201,6 @@ TEST_F(FaultyPeer, AFetchEndsOnceItsPiecesOutweighAnyValidBlock) {
   EXPECT_GT(bytes, 20'000);
   EXPECT_LT(bytes, 50'000);
   EXPECT_THAT(warnings, Contains(HasSubstr("larger than any valid one")));
-}
-
-TEST_F(FaultyPeer, OnlyASeatsRequestStandsUntilItsPieceComes) {
-  start();
-  const Block block = make_block(context(), chain.body());
-  const std::uint32_t number = PieceRange::number_of(Section::kReports, 0).value();
-  const GetPieces request{context().epoch(), block.header.hash(), 1, {{number}}};
-  const LinkId stranger = open({});
-  const LinkId patient = open(context().leader({2}).value);
-  const LinkId served_elsewhere = open(context().leader({3}).value);
-  for (const LinkId link : {stranger, patient, served_elsewhere}) say(link, request);
-  EXPECT_TRUE(take<Unavailable>(stranger));
-  EXPECT_FALSE(take<Unavailable>(patient));
-  say(served_elsewhere, HavePieces{block.header.hash(), pieces_of(Outline::of(block))});
-  const LinkId link = open(leader());
-  propose(link, block.header);
-  serve(link, block, 300);
-  EXPECT_EQ(encode(take<Pieces>(patient).value().pieces.at(0).parts), encode(block.body[Section::kReports]));
-  EXPECT_FALSE(take<Pieces>(stranger) || take<Pieces>(served_elsewhere));
-}
-
-TEST_F(FaultyPeer, ASeatThatHasSentNoListIsServedLast) {
-  start();
-  const Block block = make_block(context(), chain.body());
-  const LinkId link = open(leader());
-  propose(link, block.header);
-  serve(link, block, 300);
-  std::vector<Part> lists = block.body[Section::kLists];
-  std::erase_if(lists, [&](const Part& list) { return list.slot == leader() || relay_at(list.slot) == own; });
-  const LinkId listed = open(lists.at(0).slot);
-  const LinkId silent = open(lists.at(1).slot);
-  say(listed, Items{context().epoch(), {Kind::kList}, {lists.at(0)}});
-  for (const LinkId asker : {silent, listed}) say(asker, GetPieces{context().epoch(), block.header.hash(), 1, {{0}}});
-  EXPECT_TRUE(take<Pieces>(listed));
-  EXPECT_FALSE(take<Pieces>(silent));
-  wait(Seconds{2});
-  EXPECT_TRUE(take<Pieces>(silent));
-}
-
-TEST_F(FaultyPeer, ASeatsStandingRequestsAreBounded) {
-  start();
-  const LinkId link = open(leader());
-  const GetPieces request{context().epoch(), {}, 1, {{0, std::vector<std::uint16_t>(5000, 1)}}};
-  const std::size_t before = heap_bytes();
-  for (int times = 0; times < 500; ++times) say(link, request);
-  EXPECT_TRUE(take<Unavailable>(link));
-  heard.clear();
-  EXPECT_LT(heap_bytes(), before + 200'000);
-}
-
-// Its reports are checked while other pieces are still to come, and those jobs may be the last to finish.
-TEST_F(FaultyPeer, NoBlockIsHeldUntilEveryCheckOfItHasPassed) {
-  chain = Chain(small_genesis(300, 7));
-  chain.close();
-  for (const bool is_forged : {false, true}) {
-    start();
-    Body body = chain.body();
-    for (const std::uint32_t relay : {5, 150, 290})
-      body[Section::kReports].at(relay).bytes.end()[-20] ^= is_forged ? 1 : 0;
-    const Block block = make_block(context(), body);
-    const PiecedBlock pieced(std::make_shared<const Block>(block));
-    const LinkId link = open(leader());
-    say(link, Outline::of(block));
-    propose(link, block.header);
-    jobs.clear();
-    const GetPieces request = take<GetPieces>(link).value();
-    for (const WantedPiece& wanted : request.pieces | std::views::reverse) {
-      say(link, Pieces{request.block, {pieced.piece(wanted, request.salt)}});
-    }
-    ASSERT_GT(jobs.size(), 2);
-    const auto is_held = [&] {
-      wait(Seconds{1});
-      return std::ranges::any_of(heard[link], [](const Message& message) {
-        return std::holds_alternative<Progress>(message) && !std::get<Progress>(message).blocks.empty();
-      });
-    };
-    for (std::vector<Job> begun = std::exchange(jobs, {}); Job & job : begun | std::views::reverse) {
-      EXPECT_FALSE(is_held());
-      give(job());
-    }
-    EXPECT_EQ(is_held(), !is_forged);
-  }
 }
 
 TEST_F(FaultyPeer, TheBlockOfARestartsLargeCommitteeIsFetchedInOneGo) {

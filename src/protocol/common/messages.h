@@ -239,14 +239,14 @@ struct WantedPiece {
   std::uint32_t number = 0;
   std::vector<std::uint16_t> tags;  // Of the asker's parts, from the piece's first slot on. 0 stands for none.
 };
-struct GetPieces {  // Between members it stands until the pieces have come: see sync/standing_requests.h.
+struct GetPieces {
   Epoch epoch;
   Digest block;
   std::uint64_t salt = 0;
   std::vector<WantedPiece> pieces;
-  bool only_if_small = false;  // Others are asked too, so it wants no piece of over kSmallBytes.
+  bool only_if_small = false;  // It is not the asker's turn, so it wants only what fits kSmallBytes.
 
-  static constexpr std::size_t kSmallBytes = 4000;
+  static constexpr std::size_t kSmallBytes = 1400;
   static constexpr std::size_t kMostPieces = 128;
 };
 struct Piece {

@@ -19,29 +19,6 @@ std::uint64_t salted_hash(std::uint64_t salt, ByteView bytes) {
   return decode<std::uint64_t>(hash);
 }
 
-std::vector<const Part*> parts_in(const Block& block, std::uint32_t number) {
-  std::vector<const Part*> parts;
-  for (const Part& part : PieceRange::of(number).in(block.body)) parts.push_back(&part);
-  return parts;
-}
-
-std::map<std::uint32_t, Digest> piece_digests(const Block& block, const Pool& pool) {
-  std::map<std::uint32_t, Digest> digests;
-  for (const std::uint32_t number : pieces_of(Outline::of(block)).members()) {
-    digests[number] = piece_digest(block.header, number, parts_in(block, number), pool);
-  }
-  return digests;
-}
-
-std::vector<Digest> leaves_of(const std::map<std::uint32_t, Digest>& digests, bool of_reports) {
-  std::vector leaves(of_reports ? 0 : first_report_piece(), other_parts_leaf({}));
-  for (const auto& [number, digest] : digests) {
-    if (of_reports && number >= first_report_piece()) leaves.push_back(digest);
-    if (!of_reports && number < first_report_piece()) leaves[number] = digest;
-  }
-  return leaves;
-}
-
 }  // namespace
 
 Bitmap pieces_of(const Outline& outline) {
@@ -58,13 +35,13 @@ Bitmap pieces_of(const Outline& outline) {
   return pieces;
 }
 
-Digest piece_digest(const Header& header, std::uint32_t number, std::span<const Part* const> parts, const Pool& pool) {
+Digest piece_digest(const Header& header, std::uint32_t number, std::span<const Part* const> parts) {
   const PieceRange range = PieceRange::of(number);
   if (range.section != Section::kReports) return other_parts_leaf(parts);
   std::vector<Digest> leaves(std::min(range.end, header.relays) - range.first, report_leaf(std::nullopt));
   for (const Part* report : parts) {
     require(report->slot < header.relays, "a report is of a relay that does not exist");
-    leaves[report->slot - range.first] = pool.leaf_of(*report);
+    leaves[report->slot - range.first] = report_leaf(part_hash(report->bytes));
   }
   // In the whole tree a short last piece is paired with nothing until it is as high as the others.
   const auto rise = std::bit_width(std::min(header.relays, kReportsInAPiece) - 1) - std::bit_width(leaves.size() - 1);
@@ -79,23 +56,6 @@ bool is_in_block(const Header& header, std::uint32_t number, const Digest& diges
   const std::uint32_t others = first_report_piece();
   return number < others ? merkle_root(digest, number, others, path) == header.other_parts
                          : merkle_root(digest, number - others, report_pieces(header), path) == header.report_root;
-}
-
-Bitmap PieceTree::numbers_in(const Bitmap& pieces, bool of_reports) {
-  Bitmap others;
-  others.add_run(0, first_report_piece());
-  return of_reports ? pieces - others : pieces & others;
-}
-
-PieceTree::PieceTree(const std::map<std::uint32_t, Digest>& digests, bool of_reports)
-    : of_reports_(of_reports), tree_(leaves_of(digests, of_reports)) {}
-
-bool PieceTree::fits(const Header& header) const {
-  return tree_.root() == (of_reports_ ? header.report_root : header.other_parts);
-}
-
-std::vector<Digest> PieceTree::path(std::uint32_t number) const {
-  return tree_.path(of_reports_ ? number - first_report_piece() : number);
 }
 
 std::uint32_t piece_tag(std::uint64_t salt, const Digest& digest) { return salted_hash(salt, digest.bytes); }
@@ -119,8 +79,21 @@ Piece piece_for(const WantedPiece& wanted, std::uint64_t salt, std::span<const P
   return piece;
 }
 
-PiecedBlock::PiecedBlock(std::shared_ptr<const Block> block, const Pool& pool)
-    : block_(std::move(block)), digests_(piece_digests(*block_, pool)) {}
+PiecedBlock::PiecedBlock(std::shared_ptr<const Block> block) : block_(std::move(block)) {
+  std::vector<Digest> of_reports;
+  for (const std::uint32_t number : pieces_of(Outline::of(*block_)).members()) {
+    digests_[number] = piece_digest(block_->header, number, parts_of(number));
+    if (PieceRange::of(number).section == Section::kReports) of_reports.push_back(digests_[number]);
+  }
+  above_reports_ = MerkleTree(std::move(of_reports));
+  if (block_->header.has_parts_tree) above_others_ = other_parts_tree(block_->body);
+}
+
+std::vector<const Part*> PiecedBlock::parts_of(std::uint32_t number) const {
+  std::vector<const Part*> parts;
+  for (const Part& part : PieceRange::of(number).in(block_->body)) parts.push_back(&part);
+  return parts;
+}
 
 std::vector<std::uint32_t> PiecedBlock::tags(std::uint64_t salt) const {
   std::vector<std::uint32_t> all;
@@ -131,9 +104,10 @@ std::vector<std::uint32_t> PiecedBlock::tags(std::uint64_t salt) const {
 
 // A piece that the block lacks is sent empty, which tells an asker that whoever named it has lied.
 Piece PiecedBlock::piece(const WantedPiece& wanted, std::uint64_t salt) const {
-  const PieceTree& tree = wanted.number >= first_report_piece() ? above_reports_ : above_others_;
-  return piece_for(wanted, salt, parts_in(*block_, wanted.number),
-                   has_path(block_->header, wanted.number) ? tree.path(wanted.number) : std::vector<Digest>());
+  const PieceRange range = PieceRange::of(wanted.number);
+  std::vector<Digest> path = range.section == Section::kReports ? above_reports_.path(range.first / kReportsInAPiece)
+                                                                : above_others_.path(wanted.number);
+  return piece_for(wanted, salt, parts_of(wanted.number), std::move(path));
 }
 
 }  // namespace driftway

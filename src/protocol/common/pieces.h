@@ -6,7 +6,7 @@
 #pragma once
 
 #include "log/piece_range.h"
-#include "protocol/common/pool.h"
+#include "protocol/common/messages.h"
 #include "protocol/common/usual_sizes.h"
 
 namespace driftway {
@@ -17,26 +17,10 @@ inline constexpr std::size_t kLargestPieceBytes = kLargestMessageBytes - 4096;  
 // part.
 Bitmap pieces_of(const Outline& outline);
 
-// `parts` ascend, and are in the piece's range. The pool only saves time.
-Digest piece_digest(const Header& header, std::uint32_t number, std::span<const Part* const> parts,
-                    const Pool& pool = {});
+// `parts` ascend, and are in the piece's range.
+Digest piece_digest(const Header& header, std::uint32_t number, std::span<const Part* const> parts);
 bool has_path(const Header& header, std::uint32_t number);
 bool is_in_block(const Header& header, std::uint32_t number, const Digest& digest, const std::vector<Digest>& path);
-
-// One of the header's two trees, from its pieces up.
-class PieceTree {
- public:
-  static Bitmap numbers_in(const Bitmap& pieces, bool of_reports);
-
-  PieceTree(const std::map<std::uint32_t, Digest>& digests, bool of_reports);  // It needs all of that tree's.
-
-  bool fits(const Header& header) const;
-  std::vector<Digest> path(std::uint32_t number) const;
-
- private:
-  bool of_reports_;
-  MerkleTree tree_;
-};
 
 // Short, since whoever might prepare two values with one tag does not know the salt.
 std::uint32_t piece_tag(std::uint64_t salt, const Digest& digest);
@@ -49,16 +33,18 @@ Piece piece_for(const WantedPiece& wanted, std::uint64_t salt, std::span<const P
 // A whole block, ready to be served.
 class PiecedBlock {
  public:
-  explicit PiecedBlock(std::shared_ptr<const Block> block, const Pool& pool = {});
+  explicit PiecedBlock(std::shared_ptr<const Block> block);
 
   std::vector<std::uint32_t> tags(std::uint64_t salt) const;
   Piece piece(const WantedPiece& wanted, std::uint64_t salt) const;
 
  private:
+  std::vector<const Part*> parts_of(std::uint32_t number) const;
+
   std::shared_ptr<const Block> block_;
   std::map<std::uint32_t, Digest> digests_;
-  PieceTree above_reports_{digests_, true};
-  PieceTree above_others_{digests_, false};
+  MerkleTree above_reports_{{}};
+  MerkleTree above_others_{{}};
 };
 
 }  // namespace driftway

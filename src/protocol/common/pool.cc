@@ -3,7 +3,7 @@
 namespace driftway {
 namespace {
 
-constexpr std::uint32_t kSlotsInAPage = Pool::Page::kSlots;
+constexpr std::uint32_t kSlotsInAPage = std::tuple_size_v<Pool::Page>;
 
 }  // namespace
 
@@ -16,8 +16,7 @@ void Pool::add(Topic topic, Part part) {
   if (slots.pages.size() <= slot / kSlotsInAPage) slots.pages.resize(slot / kSlotsInAPage + 1);
   std::shared_ptr<Page>& page = slots.pages[slot / kSlotsInAPage];
   if (page.use_count() != 1) page = page ? std::make_shared<Page>(*page) : std::make_shared<Page>();
-  if (topic.kind == Kind::kReport) page->leaves[slot % kSlotsInAPage] = report_leaf(part_hash(part.bytes));
-  page->parts[slot % kSlotsInAPage] = std::move(part);
+  (*page)[slot % kSlotsInAPage] = std::move(part);
   arrivals_.push_back({topic, slot});
   ++additions_;
 }
@@ -35,15 +34,7 @@ const Bitmap& Pool::held(Topic topic) const {
 const Part* Pool::find(Topic topic, std::uint32_t slot) const {
   const auto slots = topics_.find(topic);
   if (slots == topics_.end() || !slots->second.held.has(slot)) return nullptr;
-  return &slots->second.pages[slot / kSlotsInAPage]->parts[slot % kSlotsInAPage];
-}
-
-Digest Pool::leaf_of(const Part& report) const {
-  const Part* pooled = find({Kind::kReport}, report.slot);
-  if (pooled == nullptr || (pooled != &report && pooled->bytes != report.bytes)) {
-    return report_leaf(part_hash(report.bytes));
-  }
-  return topics_.at({Kind::kReport}).pages[report.slot / kSlotsInAPage]->leaves[report.slot % kSlotsInAPage];
+  return &(*slots->second.pages[slot / kSlotsInAPage])[slot % kSlotsInAPage];
 }
 
 std::vector<Part> Pool::copy(Topic topic, const Bitmap& slots) const {

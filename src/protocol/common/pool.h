@@ -12,12 +12,7 @@ struct PoolArrival {
 // The checked items of the open epoch. A slot keeps the first item that reaches it, which bounds the pool.
 class Pool {
  public:
-  struct Page {
-    static constexpr std::uint32_t kSlots = 64;
-
-    std::array<Part, kSlots> parts;
-    std::array<Digest, kSlots> leaves;  // Of reports. They are hashed as they come, since after the close all wait.
-  };
+  using Page = std::array<Part, 64>;
   struct Slots {
     Bitmap held;
     std::vector<std::shared_ptr<Page>> pages;  // By slot. Null until it has a part. Copies of a pool share them.
@@ -31,8 +26,6 @@ class Pool {
   const Part* find(Topic topic, std::uint32_t slot) const;
   std::vector<Part> copy(Topic topic, const Bitmap& slots) const;  // Those of the slots that are held.
   BySection<Bitmap> slots_shared_with(const Body& body) const;     // Where both have the same bytes.
-
-  Digest leaf_of(const Part& report) const;  // In a report tree. It is quick if the pool has the same bytes.
 
   std::vector<PoolArrival> take_arrivals() { return std::exchange(arrivals_, {}); }
   std::uint64_t additions() const { return additions_; }

@@ -5,8 +5,6 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kReportsInAnEarlyCheck = 64;  // A smaller batch costs more for each.
-
 // In all that does not depend on the body.
 bool fits(const Context& context, const Header& header) {
   return header.network == context.network->id && header.epoch == context.epoch() &&
@@ -44,8 +42,6 @@ void Candidates::remember(std::shared_ptr<const Block> block) {
 
 void Candidates::pursue(const std::vector<Digest>& wanted, Seat leader) {
   std::erase_if(fetches_, [&](const auto& fetch) { return std::ranges::count(wanted, fetch.first) == 0; });
-  std::erase_if(checks_,
-                [this](const auto& check) { return check.second.jobs == 0 && !fetches_.contains(check.first); });
   // Until an honest seat has listed, a leader could only fill the lines of members that are still probing.
   if (!peers_.own().has_reached(context_->epoch(), Stage::kClosed) &&
       pool_.held({Kind::kList}).count() < context_->thresholds.one_honest()) {
@@ -72,13 +68,12 @@ void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
   if (!pursuing_final_ && fetch.puzzle().is_too_large()) return refuse(hash, "it is larger than any valid one");
   for (const auto& [leader, from] : pushed_) {
     const auto& [link, pushed] = from;
-    if (!is_new || pushed.header.hash() != hash || (!pursuing_final_ && leader != proposers_.at(hash))) continue;
+    if (!is_new || pushed.header.hash() != hash) continue;
     if (!takes(pushed.header)) return;
     std::optional<Block> block;
     peers_.on_behalf_of(link, [&] { block = fetch.begin_with(link, pushed); });
     if (block) return on_fetched(std::move(*block));
   }
-  if (std::optional<Block> block = fetch.take_block()) return on_fetched(std::move(*block));
   fetch.advance(pursuing_final_, proposer);
 }
 
@@ -109,7 +104,6 @@ void Candidates::on_message(LinkId link, const Message& message) {
     std::optional<Block> block = fetch.on_message(link, message);
     if (fetch.gained_at() == outbox_.now.steady) last_gained_ = {hash, outbox_.now.steady};
     if (block) return on_fetched(std::move(*block));
-    if (!pursuing_final_) check_early(hash, fetch.take_proven_reports(kReportsInAnEarlyCheck));
   }
 }
 
@@ -126,50 +120,29 @@ std::shared_ptr<const Block> Candidates::find(const Digest& hash) const {
 }
 
 std::shared_ptr<const Block> Candidates::find_to_serve(const Digest& hash) const {
-  return checks_.contains(hash) && checks_.at(hash).block ? checks_.at(hash).block : find(hash);
+  return checking_.contains(hash) ? checking_.at(hash) : find(hash);
 }
 
 const PiecePuzzle* Candidates::find_in_pieces(const Digest& hash) const {
   return fetches_.contains(hash) ? &fetches_.at(hash).puzzle() : nullptr;
 }
 
-void Candidates::check_early(const Digest& hash, std::vector<Part> reports) {
-  if (reports.empty()) return;
-  Check& check = checks_[hash];
-  check.reports |= slots_of(reports);
-  ++check.jobs;
-  outbox_.run(
-      lifetime_,
-      [context = context_, reports = std::move(reports)] {
-        return objection_to([&] { check_reports(*context, reports, {}); });
-      },
-      [this, hash](const std::optional<std::string>& objection) { on_checked(hash, objection); });
-}
-
 void Candidates::check(Block block) {
-  const Digest hash = block.header.hash();
-  Check& check = checks_[hash];
   BySection<Bitmap> trusted = pool_.slots_shared_with(block.body);
   trusted[Section::kDealings] = trusted[Section::kDealings] & valid_dealings_;
-  trusted[Section::kReports] |= check.reports;
-  check.block = hold_block(std::move(block));
-  ++check.jobs;
+  const auto shared = hold_block(std::move(block));
+  checking_.emplace(shared->header.hash(), shared);
   outbox_.run(
       lifetime_,
-      [context = context_, shared = check.block, trusted] {
+      [context = context_, shared, trusted] {
         return objection_to([&] { check_matched_block(*context, *shared, trusted); });
       },
-      [this, hash](const std::optional<std::string>& objection) { on_checked(hash, objection); });
-}
-
-void Candidates::on_checked(const Digest& hash, const std::optional<std::string>& objection) {
-  if (objection && !invalid_.contains(hash)) refuse(hash, *objection);
-  Check& check = checks_.at(hash);
-  if (--check.jobs > 0 || (!check.block && !invalid_.contains(hash))) return;
-  const std::shared_ptr<const Block> block = std::move(checks_.extract(hash).mapped().block);
-  if (invalid_.contains(hash)) return;
-  if (!pursuing_final_ && !held_.contains(hash)) journal_.keep(*block);
-  remember(block);
+      [this, shared](const std::optional<std::string>& objection) {
+        const Digest hash = shared->header.hash();
+        checking_.erase(hash);
+        if (!objection && !pursuing_final_ && !held_.contains(hash)) journal_.keep(*shared);
+        objection ? refuse(hash, *objection) : remember(shared);
+      });
 }
 
 }  // namespace driftway

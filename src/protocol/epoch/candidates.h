@@ -43,21 +43,12 @@ class Candidates {
   bool is_invalid(const Digest& hash) const { return invalid_.contains(hash); }
 
  private:
-  // Signatures are checked as their pieces come, while the core would only wait for the line.
-  struct Check {
-    Bitmap reports;  // That a job has taken.
-    std::size_t jobs = 0;
-    std::shared_ptr<const Block> block;  // Once it is whole, and its last job has begun.
-  };
-
-  bool is_lacking(const Digest& hash) const { return find_to_serve(hash) == nullptr; }
+  bool is_lacking(const Digest& hash) const { return !held_.contains(hash) && !checking_.contains(hash); }
   void fetch(const Digest& hash, std::optional<LinkId> proposer);
   bool takes(const Header& header);  // It refuses a proposal whose header cannot be this epoch's.
   void refuse(const Digest& hash, std::string_view objection);
   void on_fetched(Block block);
-  void check_early(const Digest& hash, std::vector<Part> reports);
   void check(Block block);
-  void on_checked(const Digest& hash, const std::optional<std::string>& objection);
   void remember(std::shared_ptr<const Block> block);
 
   std::shared_ptr<const Context> context_;
@@ -71,7 +62,7 @@ class Candidates {
   std::map<Seat, std::pair<LinkId, Outline>> pushed_;  // The last of each leader.
   std::map<Digest, Seat> proposers_;                   // Of the blocks that have been pursued.
   std::pair<Digest, SteadyTime> last_gained_;          // It outlasts its fetch.
-  std::map<Digest, Check> checks_;
+  std::map<Digest, std::shared_ptr<const Block>> checking_;
   std::set<Digest> invalid_;
   std::map<Digest, std::shared_ptr<const Block>> held_;
   std::vector<Digest> order_;

@@ -28,7 +28,6 @@ class OpenEpoch {
   void abandon(const Context& later);  // Which is known to be final.
 
   const Context& context() const { return *context_; }
-  const Pool& pool() const { return pool_; }
   const Sealer& sealer() const { return sealer_; }
   void describe(NodeView& view) const;  // Fills in what only the open epoch knows.
   Progress progress() const;

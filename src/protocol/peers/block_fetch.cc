@@ -31,49 +31,26 @@ void BlockFetch::ask(bool is_final, std::optional<LinkId> proposer) {
            (theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) != 0);
   });
   pieces_->advance(holders, is_final, is_final ? std::nullopt : proposer);
-  if (const Outline* outline = pieces_->needs_guide() ? nullptr : puzzle_->outline_that_needs_tags()) {
-    std::vector<LinkId> links = holders;
-    if (proposer && std::ranges::count(links, *proposer) == 0) links.push_back(*proposer);
-    // A peer answers only for its own outline: its true tags need not fit another's.
-    attempts_.advance(links, proposer, [&](Attempt& next) {
-      next.link() == pushed_by_ ? ask_for_tags(next, *outline) : ask_for_outline(next);
-    });
-  }
   if (!pieces_->needs_guide()) return;
-  attempts_.advance(holders, proposer, [this](Attempt& next) { ask_for_outline(next); });
-}
-
-void BlockFetch::ask_for_outline(Attempt& attempt) {
-  attempt.has_outline = false;
-  attempt.lists = {};
-  attempt.ask(GetOutline{epoch_, hash_});
+  attempts_.advance(holders, proposer, [this](Attempt& next) {
+    next.has_outline = false;
+    next.lists = {};
+    next.ask(GetOutline{epoch_, hash_});
+  });
 }
 
 std::optional<Block> BlockFetch::begin_with(LinkId link, const Outline& pushed) {
   if (attempts_.has_begun() || puzzle_->has_guide() || !peers_.all().contains(link)) return std::nullopt;
   note_informant(link);
-  if (!pushed.header.has_parts_tree) return std::nullopt;
-  pushed_by_ = link;
-  puzzle_->add_guide(pushed);
-  return follow_guide();
-}
-
-std::optional<Block> BlockFetch::finish() {
-  std::optional<Block> block = puzzle_->take_block();
-  if (block) pieces_->withdraw_requests();
-  return block;
-}
-
-std::optional<Block> BlockFetch::follow_guide() {
-  std::optional<Block> block = finish();
-  if (!block && puzzle_->has_guide()) pieces_->on_guide();
-  return block;
-}
-
-std::optional<Block> BlockFetch::take_block() {
-  std::optional<Block> block;
-  if (!peers_.on_behalf_of(informants_, [&] { block = finish(); })) begin_again();
-  return block;
+  std::optional<Block> block = assemble(pushed, {});
+  if (block && block->body_matches_header()) return block;
+  if (block && pushed.header.has_parts_tree && other_parts_tree(block->body).root() == pushed.header.other_parts) {
+    puzzle_->add_guide(pushed);
+    pieces_->on_guide();
+    return puzzle_->take_block();
+  }
+  attempts_.advance({link}, {}, [&](Attempt& chosen) { ask_for_tags(chosen, pushed); });
+  return std::nullopt;
 }
 
 std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message) {
@@ -82,7 +59,7 @@ std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message)
       std::holds_alternative<PieceTags>(message)) {
     note_informant(link);
   }
-  if (pieces_->on_message(link, message)) return finish();
+  if (pieces_->on_message(link, message)) return puzzle_->take_block();
   if (const auto* tags = std::get_if<PieceTags>(&message)) return on_piece_tags(link, *tags);
   attempts_.on_message(link, message);
   Attempt* attempt = attempts_.with(link);
@@ -128,7 +105,8 @@ std::optional<Block> BlockFetch::on_piece_tags(LinkId link, const PieceTags& tag
     return std::nullopt;
   if (Attempt* attempt = attempts_.with(link)) attempt->give_up_on(link);
   puzzle_->add_guide(std::move(awaiting_tags_.extract(awaited).mapped().first), tags);
-  return follow_guide();
+  pieces_->on_guide();
+  return puzzle_->take_block();
 }
 
 std::optional<Block> BlockFetch::assemble(const Outline& outline, const PartsBySlot& beside_pool) const {

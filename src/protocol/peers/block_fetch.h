@@ -8,8 +8,8 @@ namespace driftway {
 // Gets one block from peers. It first assumes that the pool's part for a slot is the block's, which costs only a small
 // outline. If that fails, the peer is asked for a tag of each piece, and PieceFetch gets those that differ.
 //
-// A leader's tags would fill its line for as long as the pieces do. So a member that finds a proposal's reports to
-// differ asks for all their pieces at once. One that is as held costs little.
+// A leader's tags would fill its line for as long as the pieces do. So a member that finds only the reports of a
+// proposal to differ fetches all their pieces at once. One that is as held costs little.
 //
 // The caller answers for the header: either a quorum has signed its hash, or no outline gets here unless it fits the
 // epoch. If what peers have left here makes a later step fail, they are dropped, and the fetch begins again.
@@ -31,9 +31,6 @@ class BlockFetch {
   // Each returns the block once it is whole and has the wanted hash.
   std::optional<Block> on_message(LinkId link, const Message& message);  // Throws Invalid if the peer has lied.
   std::optional<Block> begin_with(LinkId link, const Outline& pushed);   // Unless a peer has been asked.
-  std::optional<Block> take_block();                                     // The pool may have gained what was lacking.
-
-  std::vector<Part> take_proven_reports(std::size_t least) { return puzzle_->take_proven_reports(least); }
 
   int attempts() const { return attempts_.attempts(); }
   SteadyTime gained_at() const { return pieces_->gained_at(); }
@@ -53,9 +50,6 @@ class BlockFetch {
   void ask(bool is_final, std::optional<LinkId> proposer);
   void note_informant(LinkId link);
   std::optional<Block> on_outline(Attempt& attempt, const Outline& outline);
-  std::optional<Block> finish();
-  std::optional<Block> follow_guide();  // That has just been added.
-  void ask_for_outline(Attempt& attempt);
   void ask_for_tags(Attempt& attempt, const Outline& outline);
   std::optional<Block> assemble(const Outline& outline, const PartsBySlot& beside_pool) const;  // Unchecked.
   std::optional<Block> on_piece_tags(LinkId link, const PieceTags& tags);
@@ -69,7 +63,6 @@ class BlockFetch {
   Digest hash_;
   std::optional<PiecePuzzle> puzzle_;  // Both are always there.
   std::optional<PieceFetch> pieces_;
-  std::optional<LinkId> pushed_by_;
   std::set<LinkId> informants_;  // Those that have said anything of the block's pieces.
   std::map<LinkId, std::pair<Outline, std::uint64_t>> awaiting_tags_;  // With the salt. They count however late.
 };

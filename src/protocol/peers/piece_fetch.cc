@@ -5,8 +5,9 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kPiecesQueuedAtAPeer = 1024;     // For all members together.
-constexpr std::size_t kMembersPerHolder = 4;           // With more, they would be swamped.
+constexpr std::size_t kPiecesQueuedAtAPeer = 1024;  // For all members together.
+constexpr std::size_t kMembersPerHolder = 4;        // With more, holders are spared.
+constexpr std::size_t kMostAskedOutOfTurn = 4;
 constexpr std::size_t kBytesOfferedOfAPiece = 96'000;  // In all its copies.
 constexpr std::size_t kLeastOffers = 6;
 constexpr std::size_t kMostOffers = 48;
@@ -17,7 +18,8 @@ constexpr int kMostFailuresCounted = 50;
 constexpr int kHedgesBetweenOpenRounds = 3;
 
 constexpr int kSoundSource = 0;
-constexpr int kDoubtfulSource = 1;
+constexpr int kSparedSource = 1;
+constexpr int kDoubtfulSource = 2;
 constexpr int kRankOfItsOwn = kDoubtfulSource + kMostFailuresCounted + 1;
 
 }  // namespace
@@ -25,9 +27,10 @@ constexpr int kRankOfItsOwn = kDoubtfulSource + kMostFailuresCounted + 1;
 void PieceFetch::on_guide() {
   const SteadyTime now = gained_at_ = silent_since_ = outbox_.now.steady;
   next_guide_at_ = now + std::min(++guides_, kMostGuidesCounted) * outbox_.timeouts.request + pace_.patience();
+  turns_.emplace(peers_.overlay().roles(), puzzle_.listers(), puzzle_.lacking().count() + gained_pieces_);
   if (open_round_at_) return;
   open_round_at_ = now + kHedgesBetweenOpenRounds * outbox_.timeouts.hedge;
-  began_at_ = lots_drawn_at_ = now;
+  began_at_ = lots_drawn_at_ = stalled_since_ = now;
   has_news_ = true;
 }
 
@@ -50,33 +53,30 @@ int PieceFetch::rank(LinkId link) const {
   const Source& source = sources_.at(link);
   if (source.failures > 0) return kDoubtfulSource + source.failures;
   const bool is_doubtful = (peer.is_guest() && !peer.overlay) || peers_.has_let_us_down(peer);
-  return is_doubtful && !source.has_delivered ? kDoubtfulSource : kSoundSource;
+  if (is_doubtful && !source.has_delivered) return kDoubtfulSource;
+  return source.is_spared ? kSparedSource : kSoundSource;
 }
 
 void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final, std::optional<LinkId> proposer) {
   if (proposer) proposer_ = proposer;
-  if (puzzle_.lacking().empty() || !outbox_.due(look_at_)) return;
-  const Bitmap lacking = puzzle_.likely_to_differ();
+  const Bitmap lacking = puzzle_.lacking();
+  if (lacking.empty() || !outbox_.due(look_at_)) return;
   look_at_ = outbox_.now.steady + kBetweenLooks;
-  peers_.forget_closed(sources_);
-  withdraw_requests();
-  follow_grid(proposer, lacking);
-  const bool has_grid = grid_ && !grid_->has_failed();
-  if (has_grid && grid_->is_flowing()) return;
-  if (!has_grid) offer_news(is_final);
+  offer_news(is_final);
   if (outbox_.due(silent_since_ + 2 * pace_.patience())) {
     pace_.on_silence();
     silent_since_ = outbox_.now.steady;
   }
-  if (!has_grid || holders.size() * kMembersPerHolder >= members()) {
-    for (const LinkId link : holders) sources_[link].offered = lacking;
-  }
+  peers_.forget_closed(sources_);
+  note_holders(holders, !is_final && holders.size() * kMembersPerHolder < members(), lacking);
+  if (proposer && sources_.contains(*proposer)) ask_proposer(*proposer, lacking);
 
   const bool is_open_round = outbox_.due(open_round_at_.value());
   if (is_open_round) open_round_at_ = outbox_.now.steady + kHedgesBetweenOpenRounds * outbox_.timeouts.hedge;
   // The last few pieces are mostly with peers that will never send them, and the line has room for copies.
   const bool is_ending = 2 * lacking.count() <= gained_pieces_ &&
                          2 * lacking.count() * gained_bytes_ <= pace_.window_bytes() * gained_pieces_;
+  Bitmap awaited_of_spared;  // Their queues are long, so anybody else who offers these is asked too.
   Bitmap wanted = lacking;
   std::size_t room_bytes = pace_.window_bytes();
   std::map<int, std::pair<Offers, Bitmap>> by_rank;  // The idle, and all that is offered.
@@ -86,7 +86,9 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final, std:
       on_failure(source);
     }
     if (source.request && is_overdue(*source.request, is_ending)) continue;
-    if (source.request) {
+    if (source.request && source.is_spared) {
+      awaited_of_spared |= source.request->pieces;
+    } else if (source.request) {
       wanted = wanted - source.request->pieces;
       room_bytes -= std::min(room_bytes, source.request->expected_bytes);
     }
@@ -100,6 +102,8 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final, std:
     if (is_open_round && its_rank != by_rank.begin()->first) {
       wanted = lacking;
       room_bytes = pace_.window_bytes();
+    } else if (its_rank != kSoundSource) {
+      wanted = wanted - awaited_of_spared;
     }
     if (!wanted.empty() && room_bytes > 0) {
       outbox_.random.shuffle(offers.first);
@@ -117,46 +121,31 @@ bool PieceFetch::is_overdue(const Request& request, bool is_ending) const {
                                                   : request.queued + pace_.patience()));
 }
 
-void PieceFetch::follow_grid(std::optional<LinkId> proposer, const Bitmap& needed) {
-  if (grid_ && grid_->leader() != proposer) grid_.reset();
-  if (!proposer) return;
-  if (!grid_) {
-    std::size_t bytes = 0;
-    for (const std::uint32_t number : needed.members()) bytes += puzzle_.expected_bytes(number);
-    grid_.emplace(outbox_, peers_, *proposer, puzzle_.listers(), bytes);
-  }
-  const Bitmap lacking = puzzle_.lacking();
-  Bitmap unproven = puzzle_.outline_that_needs_tags() != nullptr ? PieceTree::numbers_in(lacking, true)
-                                                                 : lacking - puzzle_.fit_to_pass_on();
-  for (const auto& [source, pieces] : grid_->due_requests(unproven |= needed, needed)) {
-    if (peers_.all().contains(source.link)) ask_standing(source, pieces);
+void PieceFetch::note_holders(const std::vector<LinkId>& holders, bool are_few, const Bitmap& lacking) {
+  const auto stalls = (outbox_.now.steady - stalled_since_) / outbox_.timeouts.request;
+  outbox_.due(stalled_since_ + (stalls + 1) * outbox_.timeouts.request);
+  for (const LinkId link : holders) {
+    const Peer& peer = peers_.all().at(link);
+    sources_[link].offered = are_few ? turns_->at(peer, lacking, stalls) : lacking;
+    sources_[link].is_spared = are_few;
   }
 }
 
-void PieceFetch::ask_standing(PieceGrid::Source source, const Bitmap& pieces) {
-  sources_[source.link].standing |= pieces;
-  for (Bitmap rest = pieces; !rest.empty(); rest = rest - rest.lowest(GetPieces::kMostPieces)) {
-    GetPieces message{epoch_, hash_, outbox_.random.next(), {}, source.only_if_small};
-    for (const std::uint32_t number : rest.lowest(GetPieces::kMostPieces).members()) {
-      message.pieces.push_back(puzzle_.request(number, message.salt));
-    }
-    outbox_.send(source.link, message);
-  }
+// Once, and whatever others offer. A part that was merely late is worth no wait for a turn.
+void PieceFetch::ask_proposer(LinkId proposer, const Bitmap& lacking) {
+  const Source& source = sources_.at(proposer);
+  if (!source.is_spared || source.request || std::exchange(has_asked_proposer_, true)) return;
+  const Bitmap useful = source.offered & lacking;
+  if (!useful.empty()) return send(proposer, useful.lowest(GetPieces::kMostPieces).members(), 0, false);
+  if (lacking.count() <= kMostAskedOutOfTurn) send(proposer, lacking.members(), 0, true);
 }
 
-void PieceFetch::withdraw_requests() {
-  for (auto& [link, source] : sources_) {
-    const Bitmap needless = (source.standing - source.withdrawn) & puzzle_.checked();
-    if (needless.empty() || !peers_.all().contains(link)) continue;
-    source.withdrawn |= needless;
-    outbox_.send(link, HavePieces{hash_, needless});
-  }
-}
-
-void PieceFetch::send(LinkId link, const std::vector<std::uint32_t>& numbers, std::size_t queued_bytes) {
-  GetPieces message{epoch_, hash_, outbox_.random.next()};
+void PieceFetch::send(LinkId link, const std::vector<std::uint32_t>& numbers, std::size_t queued_bytes,
+                      bool only_if_small) {
+  GetPieces message{epoch_, hash_, outbox_.random.next(), {}, only_if_small};
   Source& source = sources_.at(link);
-  source.request = {.made_at = outbox_.now.steady, .queued = Timeouts::usual_for(queued_bytes)};
+  source.request = {
+      .made_at = outbox_.now.steady, .queued = Timeouts::usual_for(queued_bytes), .only_if_small = only_if_small};
   for (const std::uint32_t number : numbers) {
     message.pieces.push_back(puzzle_.request(number, message.salt));
     source.request->expected_bytes += puzzle_.expected_bytes(number);
@@ -185,7 +174,7 @@ void PieceFetch::ask_among(const Offers& idle, Bitmap& wanted, std::size_t& room
       break;
     }
   }
-  for (const auto& [link, numbers] : requests) send(link, numbers, pace_.window_bytes() - room_bytes);
+  for (const auto& [link, numbers] : requests) send(link, numbers, pace_.window_bytes() - room_bytes, false);
 }
 
 // What most guides lack comes first, since a false one can name any number of pieces. Next is what nobody has been
@@ -212,28 +201,22 @@ bool PieceFetch::on_message(LinkId link, const Message& message) {
   const auto* refusal = std::get_if<Unavailable>(&message);
   if (refusal != nullptr && refusal->epoch == epoch_ && found->second.request) on_failure(found->second);
   const auto* reply = std::get_if<Pieces>(&message);
-  return reply != nullptr && reply->block == hash_ && on_pieces(link, *reply);
+  return reply != nullptr && reply->block == hash_ && on_pieces(found->second, *reply);
 }
 
-bool PieceFetch::on_pieces(LinkId link, const Pieces& reply) {
-  Source& source = sources_.at(link);
+bool PieceFetch::on_pieces(Source& source, const Pieces& reply) {
   std::size_t bytes = 0;
   Bitmap gained;
-  Bitmap wrong;
-  bool has_failed = reply.pieces.empty() && source.standing.empty();
-  bool is_answer = false;  // To `source.request`.
+  bool has_failed = reply.pieces.empty() && !(source.request && source.request->only_if_small);
   bool is_proven = false;
   bool is_disputed = false;
   for (const Piece& piece : reply.pieces) {
-    const bool was_asked = source.asked.has(piece.number);
-    has_failed |= !was_asked && !source.standing.has(piece.number);
-    if (!was_asked && !source.standing.has(piece.number)) continue;
-    is_answer |= was_asked;
-    (was_asked ? source.asked : source.standing).remove(piece.number);
+    has_failed |= !source.asked.has(piece.number);
+    if (!source.asked.has(piece.number)) continue;
+    source.asked.remove(piece.number);
     const PiecePuzzle::Fit fit = puzzle_.add(piece);
     is_disputed |= fit == PiecePuzzle::Fit::kDisputed;
     has_failed |= fit == PiecePuzzle::Fit::kWrong;
-    if (fit == PiecePuzzle::Fit::kWrong && !was_asked) wrong.add(piece.number);
     if (fit != PiecePuzzle::Fit::kNew) continue;
     gained.add(piece.number);
     is_proven |= puzzle_.has_paths() && !piece.path.empty() && !piece.parts.empty();
@@ -242,14 +225,14 @@ bool PieceFetch::on_pieces(LinkId link, const Pieces& reply) {
   const SteadyTime now = outbox_.now.steady;
   if (is_proven) next_guide_at_ = std::max(next_guide_at_, now + outbox_.timeouts.request + pace_.patience());
   if (is_disputed) next_guide_at_ = now;
-  if (source.failures == 0) ask_standing({link}, wrong);  // Two reports may have had one tag, under that salt.
   if (has_failed) {
     on_failure(source);
   } else if (is_disputed) {  // The guide may be the liar.
     source.request.reset();
     source.rests_until = now + kRestAfterAFailure;
-  } else if (is_answer || !gained.empty()) {
-    if (is_answer && source.request) pace_.on_answer(now - std::exchange(source.request, {})->made_at, bytes);
+  } else if (const std::optional<Request> request = std::exchange(source.request, {})) {
+    if (!source.is_spared) pace_.on_answer(now - request->made_at, bytes);
+    if (source.is_spared) source.rests_until = now + outbox_.timeouts.hedge / 2;  // For the others' offers to come.
     source.has_delivered = true;
     source.failures = 0;
     silent_since_ = now;
@@ -258,8 +241,7 @@ bool PieceFetch::on_pieces(LinkId link, const Pieces& reply) {
   outbox_.count("pieces_fetched", gained.count());
   gained_pieces_ += gained.count();
   gained_bytes_ += bytes;
-  gained_at_ = now;
-  if (grid_) grid_->on_gain(link, gained);
+  gained_at_ = stalled_since_ = now;
   has_news_ = true;
   return true;
 }

@@ -37,26 +37,8 @@ bool PiecePuzzle::Guide::take(std::uint32_t number, const std::shared_ptr<const 
   if (tags.empty() ? !piece->is_checked : tags.at(number) != piece_tag(salt, piece->digest)) return false;
   lacking.remove(number);
   fetched[number] = piece;
-  const bool was_made = digests.contains(number);
-  if (std::exchange(digests[number], piece->digest) != piece->digest) {
-    has_news = true;
-    has_erred.at(PieceRange::of(number).section == Section::kReports ? 1 : 0) |= was_made;
-  }
   if (!piece->is_checked) unchecked_bytes += piece->bytes;
   return true;
-}
-
-Bitmap PiecePuzzle::Guide::unmade(bool of_reports) const {
-  Bitmap numbers;
-  for (const std::uint32_t number : PieceTree::numbers_in(lacking, of_reports).members()) {
-    if (!digests.contains(number)) numbers.add(number);
-  }
-  return numbers;
-}
-
-bool PiecePuzzle::Guide::is_seen_to_be_wrong(bool of_reports) const {
-  return !PieceTree::numbers_in(lacking, of_reports).empty() &&
-         (has_erred.at(of_reports ? 1 : 0) || unmade(of_reports).empty());
 }
 
 void PiecePuzzle::set_parts(PartsBySlot parts) {
@@ -85,10 +67,10 @@ void PiecePuzzle::add_guide(Outline outline, const PieceTags& tags) {
   require(numbers.size() == tags.tags.size(), "there is not one tag for each piece");
   header_ = outline.header;
   Guide guide{std::move(outline), tags.salt, pieces};
-  make_of_pool(guide);
   for (std::size_t index = 0; const std::uint32_t number : numbers) {
     const std::uint32_t tag = guide.tags[number] = tags.tags[index++];
-    if (guide.digests.contains(number) && piece_tag(guide.salt, guide.digests.at(number)) == tag) continue;
+    const auto parts = held_parts(guide.outline, number);
+    if (parts && piece_tag(guide.salt, piece_digest(*header_, number, *parts)) == tag) continue;
     guide.lacking.add(number);
     if (checked_.contains(number)) require(guide.take(number, checked_.at(number)), "a piece's tag is false");
     for (const Guide& other : guides_) {
@@ -101,75 +83,11 @@ void PiecePuzzle::add_guide(Outline outline, const PieceTags& tags) {
 void PiecePuzzle::add_guide(Outline outline) {
   header_ = outline.header;
   Guide guide{.outline = std::move(outline)};
-  guide.lacking = guide.pieces = pieces_of(guide.outline);
-  follow(std::move(guide));
-  follow_checked();
-}
-
-void PiecePuzzle::make_of_pool(Guide& guide) const {
-  std::size_t pooled = 0;
-  for (const Section section : kSections) pooled += pool_.held(Topic::of(section)).count();
-  if (std::exchange(guide.pooled_parts, pooled) == pooled) return;
+  guide.pieces = pieces_of(guide.outline);
   for (const std::uint32_t number : guide.pieces.members()) {
-    if (guide.digests.contains(number)) continue;
-    const auto parts = held_parts(guide.outline, number);
-    if (parts) guide.digests[number] = piece_digest(*header_, number, *parts, pool_);
-    guide.has_news |= parts.has_value();
+    if (PieceRange::of(number).section == Section::kReports) guide.lacking.add(number);
   }
-}
-
-void PiecePuzzle::check_what_is_made(Guide& guide) {
-  if (!has_paths() || !std::exchange(guide.has_news, false)) return;
-  for (const bool of_reports : {false, true}) {
-    const std::vector<std::uint32_t> numbers =
-        PieceTree::numbers_in(guide.pieces - checked_numbers_, of_reports).members();
-    if (numbers.empty() ||
-        !std::ranges::all_of(numbers, [&](std::uint32_t each) { return guide.digests.contains(each); }))
-      continue;
-    const PieceTree tree(guide.digests, of_reports);
-    if (!tree.fits(*header_)) continue;
-    for (const std::uint32_t number : numbers) {
-      Solved solved{{.number = number}, guide.digests.at(number), true};
-      if (guide.fetched.contains(number)) {
-        solved.piece = guide.fetched.at(number)->piece;
-      } else {
-        const PieceRange range = PieceRange::of(number);
-        for (std::uint32_t slot = range.first; slot < range.end; ++slot) {
-          if (guide.outline.slots[range.section].has(slot)) solved.piece.as_held.add(slot - range.first);
-        }
-      }
-      solved.piece.path = tree.path(number);
-      keep_checked(number, std::make_shared<const Solved>(std::move(solved)));
-    }
-  }
-}
-
-// A guide that a checked piece does not fit is false.
-void PiecePuzzle::follow_checked() {
-  for (Guide& guide : guides_) {
-    for (const std::uint32_t number : (guide.lacking & checked_numbers_).members())
-      guide.take(number, checked_.at(number));
-  }
-  std::erase_if(guides_, [this](const Guide& guide) { return !(guide.lacking & checked_numbers_).empty(); });
-}
-
-void PiecePuzzle::keep_checked(std::uint32_t number, const std::shared_ptr<const Solved>& piece) {
-  if (!checked_.try_emplace(number, piece).second) return;
-  checked_bytes_ += piece->bytes;
-  checked_numbers_.add(number);
-  if (PieceRange::of(number).section != Section::kReports) return;
-  with_untaken_reports_.add(number);
-  untaken_reports_ += piece->piece.parts.size();
-}
-
-std::vector<Part> PiecePuzzle::take_proven_reports(std::size_t least) {
-  std::vector<Part> reports;
-  if (untaken_reports_ < least) return reports;
-  untaken_reports_ = 0;
-  for (const std::uint32_t number : std::exchange(with_untaken_reports_, {}).members()) {
-    std::ranges::copy(checked_.at(number)->piece.parts, std::back_inserter(reports));
-  }
-  return reports;
+  follow(std::move(guide));
 }
 
 void PiecePuzzle::follow(Guide guide) {
@@ -221,7 +139,7 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   const std::uint32_t number = piece.number;
   if (guides_that_lack(number) == 0) return Fit::kNotNeeded;
   const std::vector<const Part*> parts = parts_of(piece);
-  const auto solved = std::make_shared<Solved>(Solved{piece, piece_digest(*header_, number, parts, pool_)});
+  const auto solved = std::make_shared<Solved>(Solved{piece, piece_digest(*header_, number, parts)});
   for (const Part* part : parts) solved->bytes += part->bytes.size();
   // It could not be passed on.
   if (solved->bytes + parts.size() * kMostBytesAroundAPart > kLargestPieceBytes) return Fit::kWrong;
@@ -232,14 +150,14 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   if (is_checked) {
     // Not always a lie: once in 65,535 times two reports have one tag.
     if (!is_in_block(*header_, number, solved->digest, piece.path)) return Fit::kWrong;
-    keep_checked(number, solved);
+    if (checked_.try_emplace(number, solved).second) checked_bytes_ += solved->bytes;
   } else {
     solved->piece.path = std::vector<Digest>();
   }
   bool fits = is_checked;
   for (Guide& guide : guides_) fits |= guide.take(number, solved);
-  if (is_too_large()) guides_.clear();
-  follow_checked();
+  std::erase_if(guides_,
+                [&](const Guide& guide) { return is_too_large() || (is_checked && guide.lacking.has(number)); });
   drop_largest_guides();
   if (fits) return Fit::kNew;
   const bool lacks_tags = std::ranges::all_of(guides_, [](const Guide& guide) { return guide.tags.empty(); });
@@ -260,20 +178,10 @@ Block PiecePuzzle::assemble(const Guide& guide) const {
   return block;
 }
 
-bool PiecePuzzle::is_true(const Guide& whole, const Block& block) const {
-  if (!has_paths()) return block.body_matches_header();
-  return PieceTree(whole.digests, true).fits(*header_) && PieceTree(whole.digests, false).fits(*header_);
-}
-
 std::optional<Block> PiecePuzzle::take_block() {
-  for (Guide& guide : guides_) {
-    make_of_pool(guide);
-    check_what_is_made(guide);
-  }
-  follow_checked();
   for (const Guide& guide : guides_) {
     if (!guide.lacking.empty()) continue;
-    if (Block block = assemble(guide); is_true(guide, block)) return block;
+    if (Block block = assemble(guide); block.body_matches_header()) return block;
   }
   std::erase_if(guides_, [](const Guide& guide) { return guide.lacking.empty(); });
   return std::nullopt;
@@ -283,26 +191,6 @@ Bitmap PiecePuzzle::lacking() const {
   Bitmap numbers;
   for (const Guide& guide : guides_) numbers |= guide.lacking;
   return numbers;
-}
-
-Bitmap PiecePuzzle::likely_to_differ() const {
-  Bitmap numbers;
-  for (const Guide& guide : guides_) {
-    numbers |= guide.tags.empty() ? guide.unmade(false) : guide.lacking;
-    numbers |= guide.is_seen_to_be_wrong(true) ? PieceTree::numbers_in(guide.lacking, true) : guide.unmade(true);
-  }
-  return numbers;
-}
-
-Bitmap PiecePuzzle::fit_to_pass_on() const {
-  Bitmap numbers = checked_numbers_;
-  if (has_guide() && !guides_.back().tags.empty()) numbers |= PieceTree::numbers_in(solved(), false);
-  return numbers;
-}
-
-const Outline* PiecePuzzle::outline_that_needs_tags() const {
-  const bool needs_tags = guides_.size() == 1 && guides_[0].tags.empty() && guides_[0].is_seen_to_be_wrong(false);
-  return needs_tags ? &guides_[0].outline : nullptr;
 }
 
 std::size_t PiecePuzzle::guides_that_lack(std::uint32_t number) const {

@@ -16,9 +16,6 @@ using PartsBySlot = BySection<std::map<std::uint32_t, Part>>;
 // a path is checked against the header, and stays whatever becomes of the guides. Any other must fit some guide's tag.
 // A node has no path for a piece that its own pool makes, and passes that on without one.
 //
-// An outline alone is a guide too, by which any piece may differ. As soon as what has been fetched and what the pool
-// makes of the rest lead to one of the header's roots, all pieces under it are checked.
-//
 // It holds at most twice the largest valid block: once in checked pieces, and once in all guides' others. That size
 // follows from the header's count of relays, so the caller must have reason to trust the header.
 class PiecePuzzle {
@@ -37,22 +34,14 @@ class PiecePuzzle {
 
   void set_parts(PartsBySlot parts);                       // Beside the pool's. Only before the first guide.
   void add_guide(Outline outline, const PieceTags& tags);  // Throws Invalid. The outline's header is the right one.
-  void add_guide(Outline outline);                         // Likewise. Only for a header with two trees.
-  Fit add(const Piece& piece);                             // Throws Invalid.
-  std::optional<Block> take_block();  // Also once the pool has gained. Drops any guide that proves false.
-
-  // The fetched reports that have been seen to be the block's since the last call, if they are so many.
-  std::vector<Part> take_proven_reports(std::size_t least);
+  void add_guide(
+      Outline outline);         // Without tags. The pool makes all but the reports, and any piece of those may differ.
+  Fit add(const Piece& piece);  // Throws Invalid.
+  std::optional<Block> take_block();  // Drops any guide that turns out to be false.
 
   bool has_guide() const { return !guides_.empty(); }
   bool is_too_large() const { return checked_bytes_ > most_bytes(); }  // By its checked pieces, for a valid block.
   Bitmap lacking() const;
-  // Of those. Without tags, a piece that the pool makes is taken to be right until its tree is seen to be wrong. Then
-  // any piece of reports is likely to differ, but the other tree mostly has few wrong ones, which tags must find.
-  Bitmap likely_to_differ() const;
-  const Outline* outline_that_needs_tags() const;  // Null if a guide has them.
-  Bitmap fit_to_pass_on() const;  // The checked pieces, and those of the other tree that tags bear out.
-  const Bitmap& checked() const { return checked_numbers_; }
   std::size_t guides_that_lack(std::uint32_t number) const;
   Bitmap solved() const;   // By the newest guide, whether fetched or made of the pool's parts.
   Bitmap listers() const;  // Likewise: the seats whose lists the block has.
@@ -70,24 +59,12 @@ class PiecePuzzle {
     Bitmap lacking;
     std::map<std::uint32_t, std::shared_ptr<const Solved>> fetched;
     std::size_t unchecked_bytes = 0;
-    std::map<std::uint32_t, Digest> digests;  // Of each piece as it was fetched, or else as the pool makes it.
-    std::optional<std::size_t> pooled_parts;  // When those were last made.
-    std::array<bool, 2>
-        has_erred{};       // Whether a held part was not the block's: in the other tree, and among the reports.
-    bool has_news = true;  // Among them.
 
-    Bitmap unmade(bool of_reports) const;
-    bool is_seen_to_be_wrong(bool of_reports) const;
     bool take(std::uint32_t number, const std::shared_ptr<const Solved>& piece);
   };
 
   std::size_t most_bytes() const;
   void follow(Guide guide);
-  void make_of_pool(Guide& guide) const;
-  void check_what_is_made(Guide& guide);
-  void follow_checked();
-  bool is_true(const Guide& whole, const Block& block) const;
-  void keep_checked(std::uint32_t number, const std::shared_ptr<const Solved>& piece);
   void drop_largest_guides();
   const Part* held(Section section, std::uint32_t slot) const;
   std::optional<std::vector<const Part*>> held_parts(const Outline& outline, std::uint32_t number) const;
@@ -103,9 +80,6 @@ class PiecePuzzle {
   std::deque<Guide> guides_;
   std::size_t checked_bytes_ = 0;
   std::map<std::uint32_t, std::shared_ptr<const Solved>> checked_;
-  Bitmap checked_numbers_;
-  Bitmap with_untaken_reports_;
-  std::size_t untaken_reports_ = 0;
   std::map<std::uint32_t, std::size_t> expected_bytes_;
 };
 

@@ -21,15 +21,10 @@ constexpr std::size_t kWorkBytesOfAFailedRead = 4 << 20;  // It may have read a 
 }  // namespace
 
 void SyncServer::on_message(LinkId link, const Message& message, const OpenEpoch& open) {
-  if (const auto* have = std::get_if<HavePieces>(&message)) standing_.withdraw(link, *have);
-  const auto* request = std::get_if<GetPieces>(&message);
-  if (request == nullptr || !standing_.keep(link, *request, open)) serve(link, message, open, false);
+  serve(link, message, open, false);
 }
 
 void SyncServer::advance(const OpenEpoch& open) {
-  for (const auto& [link, request] : standing_.take_answerable(open)) {
-    peers_.on_behalf_of(link, [&] { serve(link, request, open, false); });
-  }
   while (const auto turn = ration_.next()) {
     peers_.on_behalf_of(turn->first, [&] { serve(turn->first, turn->second, open, true); });
   }
@@ -112,9 +107,9 @@ std::optional<Message> SyncServer::answer(const GetPieces& request, const OpenEp
   if (request.pieces.size() > GetPieces::kMostPieces) return std::nullopt;
   const PiecePuzzle* puzzle = open.find_in_pieces(request.block);
   const PiecedBlock* block = puzzle == nullptr ? find_pieced(request.epoch, request.block, open) : nullptr;
+  const std::size_t most_bytes = request.only_if_small ? GetPieces::kSmallBytes : kPageBytes;
   Pieces reply{request.block};
   std::size_t bytes = 0;
-  bool has_any = false;
   for (const WantedPiece& wanted : request.pieces) {
     std::optional<Piece> piece = puzzle == nullptr ? std::nullopt : puzzle->piece(wanted, request.salt);
     if (block != nullptr && PieceRange::exists(wanted.number)) piece = block->piece(wanted, request.salt);
@@ -122,13 +117,11 @@ std::optional<Message> SyncServer::answer(const GetPieces& request, const OpenEp
     work_bytes_ += piece->as_held.count() * kUsualReportBytes;
     const std::size_t its_bytes = encode(*piece).size();
     if (its_bytes > kLargestPieceBytes) continue;  // Of a block that nobody has checked.
-    has_any = true;
-    if (request.only_if_small && its_bytes > GetPieces::kSmallBytes) continue;
     bytes += its_bytes;
-    if (bytes > kPageBytes && !reply.pieces.empty()) break;
+    if (bytes > most_bytes && (request.only_if_small || !reply.pieces.empty())) break;
     reply.pieces.push_back(std::move(*piece));
   }
-  if (!has_any) return std::nullopt;
+  if (bytes == 0) return std::nullopt;
   return reply;
 }
 
@@ -230,7 +223,7 @@ const PiecedBlock* SyncServer::find_pieced(Epoch epoch, const Digest& hash, cons
     // Each peer pays for an old block. The open epoch's is prepared once for all.
     if (!open.find_block(hash)) work_bytes_ += block->header.reports * kUsualReportBytes;
     if (pieced_.size() == kMostPiecedBlocks) pieced_.pop_back();
-    pieced_.emplace_front(hash, PiecedBlock(block, open.pool()));
+    pieced_.emplace_front(hash, block);
   }
   used_at_ = outbox_.now.steady;
   return &pieced_.front().second;

@@ -4,7 +4,6 @@
 
 #include "protocol/epoch/open_epoch.h"
 #include "protocol/sync/ration.h"
-#include "protocol/sync/standing_requests.h"
 
 namespace driftway {
 
@@ -40,7 +39,6 @@ class SyncServer {
   Peers& peers_;
   const Holdings& holdings_;
   Ration ration_{outbox_, peers_};
-  StandingRequests standing_{outbox_, peers_};
   std::size_t work_bytes_ = 0;  // Read or hashed for the present request, beyond its reply.
   std::uint64_t failed_reads_ = 0;
   std::shared_ptr<const Block> last_read_;

@@ -233,85 +233,6 @@ TEST_F(ProposedBlockTest, NeedsTagsAtOnceIfAnotherPartDiffers) {
   EXPECT_EQ(tag_requests, 1);
 }
 
-TEST_F(ProposedBlockTest, IsWholeOnceThePoolGainsWhatWasLacking) {
-  propose(3000);
-  const Block whole = block;
-  const Part late = block.body[Section::kReports].back();
-  block.body[Section::kReports].pop_back();
-  block.body[Section::kReports].erase(block.body[Section::kReports].begin());
-  hold_block(3000);
-  BlockFetch fetch(outbox, peers, pool, {}, kSeats, whole.header.hash());
-  EXPECT_FALSE(fetch.begin_with({1}, Outline::of(whole)));
-  pool.add({Kind::kReport}, late);
-  EXPECT_FALSE(fetch.take_block());
-  pool.add({Kind::kReport}, whole.body[Section::kReports].front());
-  EXPECT_EQ(encode(fetch.take_block().value()), encode(whole));
-}
-
-TEST_F(ProposedBlockTest, NeedsNoPieceThatIsAsHeldOnceTheOthersHaveCome) {
-  propose(3000);
-  hold_block(1000);
-  const PiecedBlock pieced(std::make_shared<const Block>(block));
-  PiecePuzzle puzzle(pool, chain.network, kSeats);
-  puzzle.add_guide(Outline::of(block));
-  for (const std::uint32_t slot : {0, 1000, 2000}) {
-    EXPECT_FALSE(puzzle.take_block());
-    const std::uint32_t number = PieceRange::number_of(Section::kReports, slot).value();
-    EXPECT_EQ(puzzle.add(pieced.piece(puzzle.request(number, 1), 1)), PiecePuzzle::Fit::kNew);
-  }
-  EXPECT_EQ(encode(puzzle.take_block().value()), encode(block));
-}
-
-TEST_F(ProposedBlockTest, PassesOnWithTheirPathsThePiecesOfATreeThatItsPoolMakes) {
-  propose(3000);
-  hold_block(7);
-  const Pool empty;
-  PiecePuzzle giver(pool, chain.network, kSeats);
-  PiecePuzzle taker(empty, chain.network, kSeats);
-  giver.add_guide(Outline::of(block));
-  taker.add_guide(Outline::of(block));
-  EXPECT_FALSE(giver.take_block());
-  for (const std::uint32_t number : giver.checked().members())
-    taker.add(giver.piece(taker.request(number, 3), 3).value());
-  EXPECT_EQ(taker.checked(), PieceTree::numbers_in(pieces_of(Outline::of(block)), false));
-}
-
-TEST_F(ProposedBlockTest, IsNotMadeByAnOutlineThatLeavesAPartOut) {
-  propose(3000);
-  for (const Section section : kSections) {
-    for (const Part& part : block.body[section]) pool.add(Topic::of(section), part);
-  }
-  for (const Section section : kSections) {
-    Outline outline = Outline::of(block);
-    outline.slots[section].remove(5);
-    PiecePuzzle puzzle(pool, chain.network, kSeats);
-    puzzle.add_guide(outline);
-    EXPECT_FALSE(puzzle.take_block());
-  }
-}
-
-TEST_F(ProposedBlockTest, DropsNoHonestHolderForTheOutlineOfALeaderThatThenFallsSilent) {
-  propose(3000);
-  hold_block(7);
-  scripts.at({1}).first = [](const Message& /*request*/) { return std::nullopt; };
-  add_peer(serving(block));
-  Outline forged = Outline::of(block);
-  forged.slots[Section::kLists].remove(0);
-  forged.slots[Section::kLists].remove(1);
-  BlockFetch fetch(outbox, peers, pool, {}, kSeats, block.header.hash());
-  std::optional<Block> fetched = fetch.begin_with({1}, forged);
-  const Milliseconds took = run(
-      [&](LinkId link, const Message& message) {
-        if (!fetched) fetched = fetch.on_message(link, message);
-      },
-      [&] {
-        if (!fetched) fetch.advance(true, LinkId{1});
-        return fetched.has_value() || !peers.all().contains({2});
-      });
-  EXPECT_TRUE(peers.all().contains({2}));
-  EXPECT_LT(took, outbox.timeouts.request);
-}
-
 TEST_F(ProposedBlockTest, TurnsToTagsAsSoonAsAPieceComesWithoutAPath) {
   propose(3000);
   hold_block(7);
@@ -418,6 +339,25 @@ TEST_F(BlockFetchTest, PassesOnAPieceThatItsOwnPoolMakes) {
     EXPECT_EQ(taker.add(giver.piece(taker.request(number, 3), 3).value()), PiecePuzzle::Fit::kNew);
   }
   EXPECT_EQ(taker.lacking().count(), 1);
+}
+
+TEST_F(BlockFetchTest, AllMembersTogetherAskAHolderForEachPieceOnce) {
+  Bitmap listers;
+  Bitmap lacking;
+  for (std::uint32_t seat = 0; seat < 171; ++seat) listers.add(seat * 3 / 2);
+  for (std::uint32_t number = 2000; number < 2100; ++number) lacking.add(number);
+  const auto requests = [&](const Bitmap& pieces, std::size_t stalls) {
+    std::size_t all = 0;
+    for (std::uint32_t seat = 0; seat < 256; ++seat) {
+      Roles roles(*chain.context, settings);
+      roles.seats[{seat}] = nullptr;
+      all += PieceTurns(roles, listers, lacking.count()).at({}, pieces, stalls).count();
+    }
+    return all;
+  };
+  EXPECT_EQ(requests(lacking, 0), 100);
+  EXPECT_EQ(requests(lacking.lowest(20), 0), 100);
+  EXPECT_EQ(requests(lacking, 10), 100 * 256);
 }
 
 }  // namespace
