@@ -55,7 +55,6 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [wait](wait.md): The floor of the wait for a verdict, and each step towards it.
 - [small-lists](small-lists.md): Lists that do not grow with the roster's changes, by a catalogue of the directory.
 - [collectors](collectors.md): Tell fewer members of each step, and use collectors only behind a judging, since they slow a calm close.
-- [piece-grid](piece-grid.md): A proposal's differing pieces travel along a grid of members.
 - [judging-again](judging-again.md): What a late report leaves unchanged, what each change to the judging gains, and its floors.
 - [serving-on-the-seal](serving-on-the-seal.md): Nodes push the hourly file, serve it at once, and judge afterwards.
 - [cost-of-the-mends](cost-of-the-mends.md): What the fixes of 0.4.0 cost the hourly epoch.
@@ -176,3 +175,5 @@ Read these before you try one of their ideas again.
 | Version 1, the cohort rule, in 0.2.0 | Version 2 | [cohort-rule](cohort-rule.md), [outages](outages.md), [sketches/](sketches/) |
 | The rule of 0.1.0 | The cohort rule | [rule-1/](rule-1/), [scoring](scoring.md), [alibis](alibis.md), [attack-search](attack-search.md), [captures](captures.md), [hecklers](hecklers.md), [honest-losses](honest-losses.md), [last-witness](last-witness.md), [sides](sides.md), [small-floods](small-floods.md), [steadiness](steadiness.md) |
 | Two rivals of that rule | Never shipped | [rival-rule](rival-rule.md), [likelihood-cut](likelihood-cut.md) |
+
+[piece-grid](piece-grid.md) passed a proposal's pieces along a grid of members, which lying seats could clog.

@@ -109,7 +109,7 @@ The answers shared one line, and so all arrived at the end.
 |---|---|
 | The leader pushes disputed pieces unasked | Not built. A pool keeps only the first report, so the leader does not know which are disputed. |
 | A fixed tree for each piece, with requests that wait at the parent | Not built. By calculation it saves 0.3 to 0.7 s, but a colluder who lists and then falls silent cuts off its whole subtree. |
-| **Turns at the holders, and offers to a few** | Built, and later replaced by [a grid](piece-grid.md). |
+| **Turns at the holders, and offers to a few** | Built. [A grid](piece-grid.md) in its place was taken back. |
 
 These are spoiled runs of `network_bench` at 10 Mbit/s, one seed each, on a machine with a load of 100 to 400. Each took ten minutes or more, so **the changes were measured in groups, and not one by one.**
 From the second row on, silent colluders also withhold lists, pieces and seals, as the lab's do. So the first row is of another test.

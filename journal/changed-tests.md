@@ -430,4 +430,6 @@ A model that wrote none of the changes read them all. Those not named here only 
 | `exits_stay_closed_after_a_stop` was an expected failure that looked for a leak for 300 s. It now tries three hosts for 5 s each, on more Tors. | **Weaker in time,** and wider otherwise. Its author saw the old build fail it. |
 | `false_delta_test` keeps its 250 MB for the case as found, and allows two new cases 380. | Those two would **fail the old bound,** at 266 and 319 MB. |
 | `ThatAnEarlierReleaseFiled…` no longer checks that its set-up erased one key. | Stricter on the result, but it cannot tell whether its index still differs from a new one. |
-| The test of pieces' turns went with them, for one of the grid's routes. | As strict on "each piece once". Nothing there checks that after stalls every member may ask. |
+| In the tests of a lost quarter, a survivor whose six partners are all dead must be unverified. One came to be so. | A second reader found that slightly looser, with cause. At its request at most one may be. |
+| `a_closed_exit_hop…` has even bandwidths, and waits on one Tor. It had failed in 4 networks of 11. | Stricter, by the second reader |
+| `test_a_run_may_be_killed_at_any_write` copies a dangling link as a link. The memory's test expects the new estimate. | As strict |

@@ -1,5 +1,16 @@
 # A grid for a proposal's pieces
 
+**We took this back.** [Its code](piece-grid/grid.patch) is kept, and the rest of this page describes it. Only the leader's insisting on late reports stayed.
+Seats that lie made honest leaders lose their views, which nobody had timed. On 240 machines three such closes took 87, 38 and 31 s. These are the simulator's seconds, with 100 seats of which 15 send false dealings, lists, openings and tickets:
+
+| | Before the grid | With it | Taken back |
+|---|---|---|---|
+| 3 Mbit/s, seed 1 | 1.9 | 3.9 | 2.0 |
+| 1 Mbit/s, seeds 1 and 2 | 4.6, 4.3 | **31.6** in view 6, and 6.1 | 3.8 to 4.3, on three seeds |
+
+False dealings alone gave most of that at 3 Mbit/s. We did not trace it further. We guess that with only a dozen large pieces, each colluder on a route costs a round of 2 s, where offers had led around it.
+`ThinLines.LoseNoViewToSeatsThatSendFalseDealingsAndLists` plays the bold case.
+
 When 15% of 30,000 relays sign two reports, a member on real machines needed 3.4 s from the proposal to the notarization, against 0.3 s when calm.
 [The earlier design](block-transfer.md) spread pieces by turns at the leader and offers between members. Each step cost three trips, and a member handled about 2,000 messages for it.
 

@@ -50,6 +50,7 @@ void expect_a_verdict_on_the_survivors(Scene& scene) {
   const auto verdict = scene.node(16).disk.load<Verdict>(Table::kVerdict, scene.open_epoch() - 1).value();
   EXPECT_TRUE(verdict.complete);
   const Context& context = *scene.last_sealed().context;
+  int untimed = 0;
   for (Host host = 5; host < 17; ++host) {
     for (const HostedRelay& relay : scene.node(host).installation.settings.relays) {
       const RelayIndex index = find_relay(context.state.roster, relay.description.id).value();
@@ -58,8 +59,10 @@ void expect_a_verdict_on_the_survivors(Scene& scene) {
         return !is_dead(scene, context.state.roster[partner.value].entry.key);
       });
       EXPECT_EQ(verdict.findings.at(index.value).status == Status::kVerified, is_timed);
+      untimed += is_timed ? 0 : 1;
     }
   }
+  EXPECT_LE(untimed, 1);
 }
 
 TEST(AQuarterLost, InMidTermLeavesVerdictsAndANextCommitteeOfTheLiving) {

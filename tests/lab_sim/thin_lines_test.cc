@@ -163,6 +163,21 @@ TEST(ThinLines, LoseLittleMoreToWithheldDealingsThanToSilence) {
   }
 }
 
+// Members then lack a few large pieces, and some of those who could pass them on do not.
+TEST(ThinLines, LoseNoViewToSeatsThatSendFalseDealingsAndLists) {
+  Scene scene(
+      {.honest_nodes = 85,
+       .honest_relays = 85,
+       .colluding_nodes = 15,
+       .colluding_relays = 15,
+       .seats = 100,
+       .epoch_length = Seconds{240}},
+      {{Trick::kEchoVotes, Trick::kFalseLists, Trick::kFalseDealings, Trick::kFalseOpenings, Trick::kFalseNonces}});
+  for (Machine& node : scene.simulation.machines) thin(node, scene, kBytesPerMsInAMbit);
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.decided_in({0}).value, scene.views_led_by_colluders({0}));
+}
+
 }  // namespace
 }  // namespace thin_lines_test
 }  // namespace driftway::sim
