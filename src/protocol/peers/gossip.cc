@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMostRequests = 4096;
 constexpr std::size_t kMostAskedTwice = 64;
+constexpr int kTimesSlowerOnAThinLine = 5;
 // Members send each other their own items, so announcements between them only make up for what was lost. Each then goes
 // to so many in turn, besides the neighbours. To all at once, they would be most of the messages after the close.
 constexpr std::size_t kOthersToldAtOnce = 16;
@@ -224,8 +225,11 @@ void Gossip::push_to_members(const Outline& outline, Seat leader) const {
   outbox_.send(members(), shortest_form_of(outline, leader, pool_));
 }
 
-void Gossip::note_list_pushed(const std::vector<LinkId>& links) {
-  lists_are_pushed_until_ = outbox_.now.steady + outbox_.timeouts.pushed_lists;
+// Packed lists come together, and a whole one is many times as long. So they get the time that a thin line takes for
+// them all, before any is asked for.
+void Gossip::note_list_pushed(const std::vector<LinkId>& links, std::size_t packed_bytes) {
+  const Milliseconds on_a_thin_line = kTimesSlowerOnAThinLine * Timeouts::usual_for(links.size() * packed_bytes);
+  lists_are_pushed_until_ = outbox_.now.steady + outbox_.timeouts.pushed_lists + on_a_thin_line;
   if (has_tight_lists(peers_.overlay().context())) listed_to_.insert(links.begin(), links.end());
 }
 
@@ -233,8 +237,8 @@ void Gossip::push_to_members(Topic topic, std::vector<Part> parts) {
   const bool has_time = judging_ends_ > outbox_.now.steady + outbox_.timeouts.collected_round;
   const std::vector<LinkId> links = has_time ? narrowed_to_collectors(peers_, members(), topic) : members();
   if (topic.kind == Kind::kList) {
-    note_list_pushed(links);
     const auto smaller = list_forms_.to_push(parts);
+    note_list_pushed(links, smaller && std::holds_alternative<PackedLists>(*smaller) ? encode(*smaller).size() : 0);
     if (smaller) return void(outbox_.send(links, *smaller));
   }
   for (std::span rest(parts); !rest.empty();) outbox_.send(links, Items{epoch_, topic, take_page(rest)});

@@ -88,7 +88,7 @@ class Gossip {
   Exchange& exchange_with(LinkId link, Topic topic);
   bool carries_reports(const Peer& peer) const;
   bool may_serve(LinkId link) const;
-  void note_list_pushed(const std::vector<LinkId>& links);
+  void note_list_pushed(const std::vector<LinkId>& links, std::size_t packed_bytes);
   void serve(LinkId link, Topic topic, Exchange& exchange);
   void announce(const Progress& own);
   bool announce_to(LinkId link, const Peer& peer);  // Whether there was news for it.

@@ -76,6 +76,31 @@ TEST_F(InsistingLeader, AsksOneOtherForManyOnceTheyStopComing) {
   EXPECT_EQ(asked_on_insisting(kRelays, outbox.timeouts.hedge), kRelays - 301);
 }
 
+using ListingMember = InsistingLeader;
+
+// Its own list is packed, and as long as the rest of its names make it.
+TEST_F(ListingMember, AsksForNoWholeListUntilAThinLineCouldHaveBroughtThePackedOnes) {
+  const Context& context = *chain.context;
+  Directory directory;
+  for (std::uint32_t id = kRelays; id < kRelays + 100; ++id) {
+    directory.by_id[description_of(id).id] = {key_of(id).public_key(), description_of(id).addresses};
+  }
+  peers.set_directory(std::make_shared<const Directory>(directory));
+  List list{.is_tight = true};
+  for (std::uint32_t slot = 0; slot < kRelays; ++slot) list.changes.push_back({slot, 7, 7});
+  const Catalogue catalogue(context, directory);
+  std::ranges::unique_copy(catalogue.names(), std::back_inserter(list.changes), {}, &ChangeName::slot);
+  gossip.push_to_members({Kind::kList}, {chain.sign(chain.seat_key(0), Purpose::kList, 0, list)});
+  const auto asked_after = [&](Milliseconds later) {
+    outbox.begin({{}, outbox.now.steady + later});
+    gossip.on_have({1}, {context.epoch(), {{{Kind::kList}, first(16)}}},
+                   {.epoch = context.epoch(), .stage = Stage::kClosed, .member = true});
+    return reports_asked_for();
+  };
+  EXPECT_LE(asked_after(Milliseconds{1200}), 1);  // Fifteen lists of 16 KB take a second at 2 Mbit/s.
+  EXPECT_GE(asked_after(Seconds{1}), 15);
+}
+
 }  // namespace
 }  // namespace gossip_test
 }  // namespace driftway::testing
