@@ -433,3 +433,4 @@ A model that wrote none of the changes read them all. Those not named here only 
 | In the tests of a lost quarter, a survivor whose six partners are all dead must be unverified. One came to be so. | A second reader found that slightly looser, with cause. At its request at most one may be. |
 | `a_closed_exit_hop…` has even bandwidths, and waits on one Tor. It had failed in 4 networks of 11. | Stricter, by the second reader |
 | `test_a_run_may_be_killed_at_any_write` copies a dangling link as a link. The memory's test expects the new estimate. | As strict |
+| `Cluster.KeepsItsPromisesThroughKills` took any process with a node's id for that node, and failed once while ids wrapped twice a minute. It now reads the command line. | Not read by another. The test also shows that the check finds a node that runs. |

@@ -19,8 +19,10 @@ sed -Ei 's/("was_down": ?)false/\1true/g' "$out"/all-down/*.json
 python3 "$(dirname "$0")/../../bench/cluster/table.py" "$out/plan.json" "$out/all-down" >"$out/all-down.md"
 grep -q '^## Requests' "$out/all-down.md"
 [[ $(head -n 1 "$out/nodes.csv") == node,pid,http,data ]]
+# On a busy machine an id soon goes to another process.
+is_a_node() { grep -qsaF -- "$out/" "/proc/$1/cmdline"; }
 for pid in $(tail -n +2 "$out/nodes.csv" | cut -d , -f 2); do
-  [[ ! -e /proc/$pid ]] || { echo "node process $pid outlived the run" && exit 1; }
+  if is_a_node "$pid"; then echo "node process $pid outlived the run" && exit 1; fi
 done
 
 # The network that a run leaves behind answers clients.
@@ -32,5 +34,6 @@ trap 'kill "$resumed_id"' EXIT
 grep -m 1 '^Ready' <&"${resumed[0]}"
 listed_id=$(sed -n 2p "$out/nodes.csv" | cut -d , -f 2)
 grep -q "^PPid:.$resumed_id$" "/proc/$listed_id/status"
+is_a_node "$listed_id"
 "$audit" fetch --no-state --checkpoint "$out/node-0/genesis" --from "$page" | grep -c ,verified,
 "$audit" explain --node "$page" relay-00000
