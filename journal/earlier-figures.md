@@ -197,3 +197,31 @@ epoch was lost. The fewest honest copies were 8 among 300 nodes, and 47 among 1,
 Each node's history comes on top of its share.
 
 Real wide-area TCP and small processors are not measured.
+
+## The wait under release 0.5.0
+
+| Relays | Nodes | Epoch | Wait, s | Floor |
+|---|---|---|---|---|
+| 9,000 | 100 on one machine | Calm | 1.8 to 2.0 | 0.43 |
+| 9,000 | 100 on one machine | Spoiled | 4.1 to 13 | 1.1 |
+| 30,000 | 500 machines | Calm | 3.0 | 0.37 |
+| 30,000 | 500 machines | A few reports come at the cutoff | 8.3 to 9.8 | |
+| 30,000 | 500 machines | Spoiled, with those reports too | 12.8 to 12.9 | 3.2 |
+| 30,000 | 301 machines | Two reports, after a loss of 40% and a restart | 10.5 to 12.2 | 3.0 |
+| 30,000 | 23,000 simulated | Spoiled | 6.2 to 6.8 | 3.0 |
+| 30,000 | 2,000 simulated | Spoiled, and a colluder leads | 9.5 † | 2.4 |
+| 100,000 | 5,000 simulated | Spoiled | 15.0 to 15.2 | 8.3 |
+
+At 9,000 relays both rows miss their targets. Release 0.4.0 took 1.4 to 20 s and 7.8 to 22 s.
+Otherwise each node has 10 Mbit/s and one core, but for twelve machines with two. In the simulation 3% of the reports are missing.
+**On machines the spoiled wait misses its target of 8 s,** since members vote all to all while they judge.
+Explanations and receipts wait for the node's own judging, which took 15 to 27 s at 99% unless the epoch was calm.
+The calm row is from [an earlier run](where-the-time-goes-again.md), whose rule judged a fifth faster. There a spoiled epoch without late reports took 8.4 to 9.2 s, and 14 to 16 under release 0.4.0.
+
+```sh
+build/bench/close_bench --spoiled --until-served --relays 30000 --nodes 23000 --judging-seconds 1.8  # 11 GB
+build/driftway-lab run --relays 9000 --nodes 100 --uneven --epochs 1 --epoch-seconds 60 --least-verified 0 --out DIR
+```
+
+The simulation runs the real protocol. It charges each node its processor time, 50 µs a message and a set time for judging. It leaves out HTTP, lost packets and TCP's slow start.
+[The machines' run](thousand-machines.md) has its own commands. In it every survivor had a verdict 1.93 epochs of two minutes after the [restart](../docs/restart.md)'s command.

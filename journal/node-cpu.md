@@ -62,3 +62,24 @@ The lanes can only accept. Whatever they refuse goes to libdecaf, so a fault in 
 
 Short epochs hide this. A settled node of an hourly network used 5.2 s an hour before the history's change, as read over 15 s. That is more than its epoch's work.
 The protocol's thread has 3.4 s of it, in 6 wakings a second that each find cold caches. Four of those are how it tells a pause of a second from idleness, so we left them.
+
+## Without the lanes, in turns
+
+34087690 has no curve code of our own. It took turns with b1dc2578 on 32 AMD cores that ran nothing else but these two commands, side by side:
+
+```sh
+taskset -c 26-31 bench/node/volunteer.py build/driftway-audit DIR --relays 30000 --nodes 4 --epochs 2 --epoch-seconds 45
+taskset -c 0-23 build/driftway-lab run --relays 9000 --nodes 24 --uneven --epochs 1 --epoch-seconds 36 --warm-up-seconds 10 \
+  --deadline-seconds 36 --family spread --seed 4127 --worker-threads 1 --line-mbit 10 --relays-per-line 1000 --two-reports --stall \
+  --least-verified 0 --most-accepted 1 --out DIR
+```
+
+| | b1dc2578 | 34087690 |
+|---|---|---|
+| A node's CPU for an epoch, s | 5.19, 5.22, 5.85 | 5.31, 6.09, 4.93 |
+| Its peak memory, MB | 177, 176, 177 | 183, 181, 182 |
+| The lab's spoiled wait at 99%, s | 5.59, 6.24, 4.27 | 2.45, 2.47, 2.19 |
+| The lab's honest relays verified, % | 22, 26, 30 | 40, **incomplete,** 38 |
+
+**So a node's CPU shows no gain here.** That commit still had [the grid](piece-grid.md), which the wait includes. No false claim was accepted.
+The lab's cores were overloaded by its probes. The second run of the new code also waited 289 s for its host's processors, where the others waited under 16. In the other two, a complete epoch still verified under half of the honest, so [slowing the probes](saturated-hosts.md) does not cure every overload.
