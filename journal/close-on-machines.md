@@ -1,19 +1,19 @@
 # The close on 240 machines
 
-At 30,000 relays, with 231 members, **a wave of joins now costs 11 to 12 s, where release 0.5.0 had not sealed after 388 s. The other closes take about three quarters of their time, or less. No row meets its target.**
-Every epoch had one verdict on all 240 machines, no false claim was accepted, and no node crashed. A model made these runs.
+At 30,000 relays, with 231 members, **a wave of joins now costs 12 s, where release 0.5.0 had not sealed after 388 s. The other closes take 66 to 80% of their time. No wait meets its target.**
+Every epoch that was sealed had one verdict on all 240 machines, no false claim was accepted, and no node crashed. A model made these runs.
 
-| Seconds until 99% serve the hourly file, in each epoch | [Release 0.5.0](close-on-machines/release-0.5.0.txt) | [Half way, 67f65172](close-on-machines/first-run.txt) | [With the grid, 34087690](close-on-machines/with-the-grid.txt) | The last over 0.5.0 | Target | Limit |
-|---|---|---|---|---|---|---|
-| Calm | 4.0, 4.1, 3.9 | 3.0, 3.4, 3.4 | 3.0, 2.9, 3.2 | 0.76 | 2.5 | 0.36 |
-| 2% of the reports around the cutoff | 8.2, 8.3 | 6.3, 6.2 | 5.8, 6.0 | 0.72 | 5 | 0.36, or 1.5 with a judging |
-| Spoiled, with those too | 12.1, 16.0 | 9.5, 9.7 | 9.1, 8.3 | 0.62 | 6.5 | 2.1 |
-| 2,500 joins and a full quota of other changes, with those too | Over 388 | 10.1, 9.3 | **12.1, 11.0** | Under 0.03 | 10 | As the second row |
-| One judging, in CPU seconds on the median machine | 1.51 | 1.04 | 1.10 | 0.73 | 1.2, from 2.26 | |
+| Seconds until 99% serve the hourly file, in each epoch | [Release 0.5.0](close-on-machines/release-0.5.0.txt) | [First run, 67f65172](close-on-machines/first-run.txt) | [With the grid, 34087690](close-on-machines/with-the-grid.txt) | [Final run, f7c14935](close-on-machines/final-run.txt) | Final over 0.5.0 | Target | Limit |
+|---|---|---|---|---|---|---|---|
+| Calm | 4.0, 4.1, 3.9 | 3.0, 3.4, 3.4 | 3.0, 2.9, 3.2 | **3.1, 3.3** | 0.80 | 2.5 | 0.36 |
+| 2% of the reports around the cutoff | 8.2, 8.3 | 6.3, 6.2 | 5.8, 6.0 | **5.9** | 0.71 | 5 | 0.36, or 1.4 with a judging |
+| Spoiled, with those too | 12.1, 16.0 | 9.5, 9.7 | 9.1, 8.3 | **9.2, 9.5** | 0.66 | 6.5 | 2.1 |
+| 2,500 joins and a full quota of other changes, with those too | Over 388 | 10.1, 9.3 | 12.1, 11.0 | **11.9, 12.3** | Under 0.04 | 10 | As the second row |
+| One judging, in CPU seconds on the median machine | 1.51 | 1.04 | 1.10 | **1.08** | 0.72 | 1.2, from 2.26 | |
 
 The targets were set from [the baseline](close-baseline.md), whose machines judged in 2.26 s and had half the members. As shares of it they are 0.64, 0.57, 0.50, 0.06 and 0.53, and only the joins meet theirs.
-The spoiled epochs lost one and three views under 0.5.0, and two and one in the final run. With one lost view on each side the ratio is 0.69. The second epoch of joins had 31,875 relays. Release 0.5.0 was in view 14 when we stopped it.
-**With [the grid for pieces](piece-grid.md), lying seats made a close take over a minute, so it was taken back.** *The final run* below is still that of 34087690.
+The spoiled epochs lost one and three views under 0.5.0, and one and two in the final run. With one lost view on each side the ratio is 0.76. The second epoch of joins had 31,875 relays. Release 0.5.0 was in view 14 when we stopped it.
+With [the grid for pieces](piece-grid.md), lying seats made a close take over a minute, so it was taken back. **The joins got slower after the first run.** cffb571a is meant to mend that, and is in none of these figures.
 
 ## The question
 
@@ -63,18 +63,16 @@ The limit is seven one-way trips to a quorum. A lost leader adds a round trip, a
 
 | Epoch | View | Limit | Half | 90% | 99% | Last | Computing, % | System, stolen, lab | Line | Disk | Waiting | The last tenth |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
-| 1: calm | 0 | 0.36 | 2.0 | 2.4 | 3.0 | 3.1 | 29 | 50 | 3 | 0 | 18 | a slower machine 15, waiting for others 8, more work 1 |
-| 2: calm | 0 | 0.36 | 1.9 | 2.3 | 2.9 | 3.6 | 29 | 54 | 3 | 0 | 14 | a slower machine 16, more work 8 |
-| 3: calm | 0 | 0.36 | 2.1 | 2.5 | 3.2 | 3.9 | 28 | 52 | 3 | 0 | 18 | a slower machine 18, more work 6 |
-| 4: late reports | 0 | 0.36 | 4.7 | 5.4 | 5.8 | 6.0 | 37 | 41 | 11 | 0 | 10 | a slower machine 20, more work 4 |
-| 5: late reports | 0 | 0.36 | 5.0 | 5.7 | 6.0 | 6.2 | 36 | 42 | 10 | 0 | 11 | a slower machine 23, more work 2 |
-| 6: spoiled, late reports | 2 | 2.07 | 8.4 | 9.0 | 9.1 | 9.3 | 28 | 39 | 10 | 0 | 23 | a fault 13, a slower machine 9, more work 2, waiting for others 1 |
-| 7: spoiled, late reports | 1 | 2.08 | 7.5 | 8.1 | 8.3 | 8.6 | 29 | 38 | 11 | 0 | 21 | a fault 13, a slower machine 9, waiting for others 2 |
-| 8: joins, late reports | 0 | 0.36 | 10.7 | 11.6 | 12.1 | 12.2 | 26 | 47 | 22 | 0 | 4 | a slower machine 18, more work 6 |
-| 9: joins, late reports | 0 | 0.36 | 9.3 | 10.5 | 11.0 | 11.6 | 30 | 49 | 17 | 0 | 4 | a slower machine 17, more work 7 |
+| 1: calm | 0 | 0.36 | 1.9 | 2.4 | 3.0 | 3.1 | 32 | 51 | 3 | 0 | 13 | a slower machine 14, waiting for others 9, more work 1 |
+| 2: calm | 0 | 0.36 | 2.1 | 2.5 | 3.3 | 3.6 | 29 | 53 | 3 | 0 | 16 | a slower machine 18, more work 6 |
+| 3: late reports | 0 | 0.36 | 4.9 | 5.6 | 5.9 | 6.0 | 36 | 41 | 11 | 0 | 12 | a slower machine 20, more work 4 |
+| 4: spoiled, late reports | 1 | 2.05 | 8.3 | 8.7 | 9.2 | 9.3 | 30 | 41 | 11 | 0 | 18 | a fault 13, a slower machine 10, more work 1 |
+| 5: spoiled, late reports | 2 | 2.06 | 8.5 | 9.1 | 9.4 | 9.5 | 30 | 41 | 11 | 0 | 18 | a fault 13, a slower machine 10, more work 1 |
+| 6: joins, late reports | 0 | 0.36 | 10.5 | 11.4 | 11.8 | 13.6 | 27 | 45 | 24 | 0 | 4 | a slower machine 19, more work 5 |
+| 7: joins, late reports | 0 | 0.36 | 10.5 | 11.6 | 12.3 | 12.4 | 29 | 47 | 20 | 0 | 5 | a slower machine 13, more work 8, its line or disk 3 |
 
-Clients' requests took 0.19 s at the median, and 0.4 to 0.6 s at 99% in the 20 s from a close. **With joins that was 6 to 7 s,** since the lines were full.
-The final run verified 95.5 to 96.3% of the honest founders, the first 94.1 to 96.2%, and release 0.5.0 94.9 to 96.5%. The rule without any nodes gives 94.1 to 96.3% in this world, with other beacons.
+Clients' requests took 0.19 s at the median, and 0.4 to 0.5 s at 99% in the 20 s from a close. **With joins that was 7 s,** since the lines were full.
+The new code verified 94.1 to 96.3% of the honest founders, and release 0.5.0 94.9 to 96.5%. The rule without any nodes gives 94.1 to 96.3% in this world, with other beacons.
 
 ### Each phase, at the members
 
@@ -93,16 +91,16 @@ A cell has the half, the 90% and the last, and then the phase's shares: computin
 
 And the final run:
 
-| Until | Calm (2) | 2% late (4) | Spoiled (6) | Joins (8) |
+| Until | Calm (2) | 2% late (3) | Spoiled (4) | Joins (6) |
 |---|---|---|---|---|
-| A quorum's lists | 0.3, 0.4, 0.6; 23/65/7/6 | 0.9, 1.1, 1.3; 16/49/32/3 | 0.9, 1.0, 1.2; 17/49/30/4 | 1.8, 2.0, 2.5; 21/44/32/2 |
-| The proposal | 0.7, 0.7, 0.8; 14/27/4/56 | 1.7, 1.8, 1.9; 13/42/25/20 | 2.6, 2.7, 2.9; 13/41/9/37 | 4.1, 4.5, 5.2; 13/46/42/0 |
-| The block | 0.7, 0.7, 0.8 | 1.7, 1.8, 2.0 | 4.8, 7.0, 7.2; 18/32/18/31 | 5.0, 6.3, 9.7; 14/46/40/0 |
-| Notarized | 0.9, 1.0, 1.2; 42/56/0/2 | 2.1, 2.2, 2.4; 59/39/0/1 | 5.4, 5.6, 5.8; 61/38/0/1 | 7.0, 7.4, 8.4; 45/54/2/0 |
-| Decided | 1.1, 1.2, 1.7; 29/69/1/0 | 2.6, 2.8, 2.9; 56/43/0/0 | 6.1, 7.0, 7.2; 53/45/0/2 | 8.1, 8.4, 9.7; 36/55/8/1 |
-| Judged | 1.3, 1.6, 2.6; 38/62/0/0 | 4.2, 5.5, 8.0; 56/44/0/0 | 7.6, 10.0, 10.7; 55/45/0/0 | 9.4, 12.1, 14.6; 43/57/0/0 |
-| The table | 1.8, 2.0, 3.0; 38/53/5/5 | 4.7, 5.1, 5.5; 28/34/5/33 | 8.4, 8.8, 9.1; 21/33/6/41 | 10.6, 11.1, 11.6; 20/43/30/7 |
-| Fetched | 1.9, 2.3, 3.6; 26/51/20/2 | 4.7, 5.4, 6.0; 32/39/25/4 | 8.4, 9.1, 9.3 | 10.7, 11.6, 12.2; 32/48/18/1 |
+| A quorum's lists | 0.3, 0.5, 0.7; 22/67/8/5 | 1.0, 1.1, 1.7; 16/51/31/2 | 0.9, 1.1, 1.3; 16/50/29/4 | 1.8, 2.0, 2.5; 21/43/34/2 |
+| The proposal | 0.8, 0.9, 1.0; 12/29/4/55 | 1.8, 1.9, 2.1; 12/38/25/26 | 2.0, 2.1, 2.3; 12/38/10/40 | 3.5, 3.8, 5.3; 13/43/43/1 |
+| The block | 0.8, 0.9, 1.0 | 1.9, 2.1, 2.3; 12/29/7/52 | 4.8, 5.1, 5.3; 21/44/17/18 | 5.4, 6.6, 8.3; 13/44/43/0 |
+| Notarized | 1.1, 1.2, 1.5; 45/54/0/2 | 2.3, 2.5, 2.6; 62/37/0/1 | 5.6, 5.8, 6.0; 61/38/0/1 | 7.2, 7.7, 8.4; 46/51/3/0 |
+| Decided | 1.3, 1.4, 1.9; 28/70/1/0 | 2.8, 3.0, 3.3; 54/45/0/0 | 6.2, 6.4, 6.6; 58/41/0/1 | 8.2, 8.5, 8.9; 39/51/9/1 |
+| Judged | 1.5, 1.8, 2.6; 40/61/0/0 | 4.4, 5.7, 7.9; 56/43/0/0 | 7.5, 9.1, 10.6; 56/44/0/0 | 9.4, 11.9, 14.2; 46/54/0/0 |
+| The table | 2.0, 2.2, 3.0; 39/52/5/6 | 4.8, 5.3, 5.7; 27/35/5/33 | 8.3, 8.8, 9.0; 22/31/6/41 | 10.4, 11.0, 11.3; 21/40/30/9 |
+| Fetched | 2.1, 2.5, 3.6; 26/54/18/2 | 4.9, 5.6, 6.0; 29/40/27/4 | 8.3, 9.1, 9.3; 29/36/29/5 | 10.5, 11.4, 13.6; 33/46/19/1 |
 
 ## What stands before each limit
 
@@ -110,10 +108,10 @@ The sizes are measured. That a change would remove all of one is a guess.
 
 | Row | What is in the way |
 |---|---|
-| Calm | Members are still busy, and over half of their time is the kernel, the tunnel, the host and the lab. Half have the file after 2.0 s. The last tenth are mostly slower machines, which take up to 1.9 s more. |
-| 2% late | **One whole judging,** whose 1.1 s of CPU ends 2.5 s after the block on a core that also votes. Before it, lists that differ go whole to every member: 0.74 MB each way, so that a quorum's come after 0.9 s and not 0.3. |
-| Spoiled | The same, and 2.2 s from the proposal to the block, for 0.55 MB of pieces. Each lost view costs about 0.8 s. |
-| Joins | **The line is busy for 7 s of the 11.** A member takes in 5.5 to 6.9 MB of whole lists, beside 0.8 to 0.9 MB of packed ones. |
+| Calm | Members are still busy, and over half of their time is the kernel, the tunnel, the host and the lab. Half have the file after 2.0 s. The last tenth are mostly slower machines, which take up to 1.5 s more. |
+| 2% late | **One whole judging,** whose 1.1 s of CPU ends 2.5 s after the block on a core that also votes. Before it, lists that differ go whole to every member: 0.75 MB each way, so that a quorum's come after 1.0 s and not 0.3. |
+| Spoiled | The same, and 2.8 s from the proposal to the block, for 0.5 MB of pieces and 0.3 MB of offers and requests. |
+| Joins | **The line is busy for 7 s of the 10.5.** A member takes in 5.8 to 6.3 MB of whole lists, beside 0.8 to 0.9 MB of packed ones. |
 
 The first run had no such whole lists. It had 1.9 MB each of `Have` and of packed lists, which were then cut to 0.3 and 0.9. The likely cause of the new traffic is 080e25ca, by which a list that is asked for is served whole. We had no time to test that.
 `close_bench` had hidden the `Have`, since no report was absent there. Give it `--absent-share 0.03`.
@@ -125,6 +123,7 @@ Each ran once, and not all on the final code.
 | Case | Code | At 99%, s | What happened |
 |---|---|---|---|
 | [Lying seats](close-on-machines/lying-seats.txt), in the first epoch, which has no reports | Release 0.5.0 | 11 | No view was lost. |
+| The same | The final run's | About 5.5 | No view was lost. This is one member's time. It was 5.8 s under release 0.5.0. |
 | The same | 5d30356e and 34087690, with the grid | 88, 67 | Six and five views were lost, and no colluder led one. Later epochs took 26 to 38 s, and one was empty. |
 | A third of the machines cut off during joins, from 52 s before the close to 38 s after | [67f65172](close-on-machines/first-run.txt) | 69 | Neither side had a quorum. The table came 31 s after the cut's end. The smaller side's 11,222 reports were refused, which the promises allow without a quorum. The next epoch took 12 s. |
 | Lines of 3 Mbit/s, with joins, at 37,000 and 40,000 relays | The same | 64, 83 | Each lost a view. Reports and dealings were still spreading at the close, and the second epoch had opened late. Most clients got no answer. |
@@ -137,19 +136,19 @@ In the second of the rows one node dropped an honest peer with "the handshake is
 
 `close_bench --nodes 1200 --until-served` has 231 members. These are single runs on a busy machine, at 99%, with a judging of 1.3 s on both sides. So they leave out the faster judging.
 
-| Options | Before, 17766f98 | bf935a5c | Later |
-|---|---|---|---|
-| None | 1.5 | 1.6 | 1.5 |
-| `--late-reports 600` | 3.9 | | 3.1 |
-| `--spoiled --late-reports 600` | 7.7 | 6.7 | 5.8 |
-| `--joins 2500 --other-changes 937` | 17.7 | 3.4 | **8.2** |
-| `--spoiled --doubles both-late` | 17.9 | 9.0 | 8.0 † |
-| Spoiled and late, with `--line-mbit 3` | 16.7 | | 13.8 † |
-| Joins and late, with `--line-mbit 3` | 56 | 9.4 | |
-| Spoiled, late, both reports late, joins, and `--phantom-share 0.08` | 47 | 12.1 | |
-| 100,000 relays on 600 nodes, 8,000 joins, a full quota and 2% late, with a judging of 4.3 s | 70 | | 21 † |
+| Options | Before, 17766f98 | bf935a5c | With the grid | Final, f7c14935 |
+|---|---|---|---|---|
+| None | 1.5 | 1.6 | 1.5 | 1.5 |
+| `--late-reports 600` | 3.9 | | 3.1 | 3.2 |
+| `--spoiled --late-reports 600` | 7.7 | 6.7 | 5.8 | 6.6 |
+| `--joins 2500 --other-changes 937` | 17.7 | 3.4 | **8.2** | 3.3 |
+| `--spoiled --doubles both-late` | 17.9 | 9.0 | 8.0 | 8.8 |
+| Spoiled and late, with `--line-mbit 3` | 16.7 | | 14.1 | |
+| Joins and late, with `--line-mbit 3` | 56 | 9.4 | | |
+| Spoiled, late, both reports late, joins, and `--phantom-share 0.08` | 47 | 12.1 | | |
+| 100,000 relays on 600 nodes, 8,000 joins, a full quota and 2% late, with a judging of 4.3 s | 70 | | 21 † | |
 
-*Later* is 34087690, or 7095dcbe where there is a †. In the joins' 8.2 s one member sent 4.5 MB of pieces, and the block came 5.7 s after its proposal.
+*With the grid* is 34087690, or 7095dcbe where there is a †. In the joins' 8.2 s one member sent 4.5 MB of pieces, and the block came 5.7 s after its proposal.
 
 ## What the machines distort
 
@@ -157,5 +156,5 @@ In the second of the rows one node dropped an honest peer with "the handshake is
 - No probe was sent, so the verified shares test the rule and the log, and say nothing of probing on busy machines.
 - All but nine machines are members. So the 99% is the third slowest member, and leaves out the table's way through 23,000 nodes.
 - Epochs of 90 s shorten some timers. Reports are announced every 0.23 s and not every second, and have less time to spread.
-- Each version ran once, with two or three epochs to a row, and not in turns. Its networks had other leaders and beacons.
+- Each version ran once, with one to three epochs to a row, and not in turns. Its networks had other leaders and beacons.
 - The lab's stallers and liars play fixed tricks, and are not the worst that colluders can do.
