@@ -13,7 +13,7 @@ Every epoch that was sealed had one verdict on all 240 machines, no false claim 
 
 The targets were set from [the baseline](close-baseline.md), whose machines judged in 2.26 s and had half the members. As shares of it they are 0.64, 0.57, 0.50, 0.06 and 0.53, and only the joins meet theirs.
 The spoiled epochs lost one and three views under 0.5.0, and one and two in the final run. With one lost view on each side the ratio is 0.76. The second epoch of joins had 31,875 relays. Release 0.5.0 was in view 14 when we stopped it.
-With [the grid for pieces](piece-grid.md), lying seats made a close take over a minute, so it was taken back. **The joins got slower after the first run.** cffb571a is meant to mend that, and is in none of these figures.
+With [the grid for pieces](piece-grid.md), lying seats made a close take over a minute, so it was taken back. **The joins got slower after the first run.** cffb571a mends that, and is in none of these figures. [One more epoch of joins](close-on-machines/joins-again.txt) on it took **7.9 s,** with no whole lists. That was its network's first epoch with reports. The commit changes nothing in a close without packed lists.
 
 ## The question
 
@@ -123,7 +123,7 @@ Each ran once, and not all on the final code.
 | Case | Code | At 99%, s | What happened |
 |---|---|---|---|
 | [Lying seats](close-on-machines/lying-seats.txt), in the first epoch, which has no reports | Release 0.5.0 | 11 | No view was lost. |
-| The same | The final run's | About 5.5 | No view was lost. This is one member's time. It was 5.8 s under release 0.5.0. |
+| The same | The final run's | 10 | No view was lost. A later epoch with double and late reports took 17 s, and has no control. Both are of the honest machines. With the colluders' own, that one took 34. |
 | The same | 5d30356e and 34087690, with the grid | 88, 67 | Six and five views were lost, and no colluder led one. Later epochs took 26 to 38 s, and one was empty. |
 | A third of the machines cut off during joins, from 52 s before the close to 38 s after | [67f65172](close-on-machines/first-run.txt) | 69 | Neither side had a quorum. The table came 31 s after the cut's end. The smaller side's 11,222 reports were refused, which the promises allow without a quorum. The next epoch took 12 s. |
 | Lines of 3 Mbit/s, with joins, at 37,000 and 40,000 relays | The same | 64, 83 | Each lost a view. Reports and dealings were still spreading at the close, and the second epoch had opened late. Most clients got no answer. |
