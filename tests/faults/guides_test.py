@@ -1,5 +1,6 @@
 """The guides' own commands, as they are printed, against the network that docs/launch.md rehearses."""
 
+import contextlib
 import csv
 import os
 import re
@@ -40,6 +41,18 @@ class Guides(NetworkTest):
         super().setUp()
         os.chdir(self.folder)
         os.environ["PATH"] = f"{self.folder}:{PROGRAMS}:{os.environ['PATH']}"
+
+    def tearDown(self) -> None:
+        # The guides leave nodes running, which would write to the folder as it is removed. The test is process 1 of a
+        # namespace of its own, so every other process there is one that it started.
+        for entry in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(ProcessLookupError):
+                if int(entry.name) != os.getpid():
+                    os.kill(int(entry.name), signal.SIGKILL)
+        with contextlib.suppress(ChildProcessError):
+            while True:
+                os.wait()
+        super().tearDown()
 
     def attempt_shell(self, text: str) -> tuple[int, str]:
         # Not a pipe, which the rehearsal's nodes would hold open.
