@@ -22,14 +22,22 @@ class ListsTest : public ::testing::Test {
     settings.relays.push_back({key_of(relay_in(0)), description_of(relay_in(0))});
     node = make_protocol(network, settings, std::make_shared<const Directory>(), store, {});
     node->step(now, Tick{});
-    const Endpoint dialled = description_of(relay_in(1)).peer_endpoint(kIpv4).value();
-    const Effects greeting = node->step(now, LinkOpened{kLink, dialled});
+    link_to(1);
+  }
+
+  // The link has the seat's number.
+  void link_to(std::uint32_t seat) {
+    const LinkId link{seat};
+    const Endpoint dialled = description_of(relay_in(seat)).peer_endpoint(kIpv4).value();
+    const Effects greeting = node->step(now, LinkOpened{link, dialled});
     const Digest challenge = std::get<Hello>(decode<Message>(*greeting.sends.at(0).message)).challenge;
     const Signature proof =
-        key_of(relay_in(1)).sign(context.scope(Purpose::kLink), encode(KeyStatement{{challenge, dialled}}));
-    reports_wanted_after(Hello{.network = network->id});
-    reports_wanted_after(ProveKeys{{}, dialled, {{context.keys[1], proof}}});
-    reports_wanted_after(Progress{.member = true});
+        key_of(relay_in(seat)).sign(context.scope(Purpose::kLink), encode(KeyStatement{{challenge, dialled}}));
+    for (const Message& message : std::initializer_list<Message>{Hello{.network = network->id, .session = seat},
+                                                                 ProveKeys{{}, dialled, {{context.keys[seat], proof}}},
+                                                                 Progress{.member = true}}) {
+      EXPECT_THAT(node->step(now, Received{link, encode(message)}).closes, IsEmpty());
+    }
   }
 
   std::uint32_t relay_in(std::uint32_t seat) const { return context.relay_with(context.keys[seat]).value().value; }
@@ -131,6 +139,19 @@ TEST_F(ListsTest, APackedOneIsNotReadUnlessItIsNeeded) {
   EXPECT_THAT(reports_wanted_after(packed), ElementsAre(5));
   packed.rest = {1, 2, 3};
   EXPECT_THAT(hear(packed).closes, IsEmpty());
+}
+
+// Or a few bytes for each seat of the committee would cost the node a whole list.
+TEST_F(ListsTest, APackedOneIsUnpackedOnlyForItsSendersSeats) {
+  link_to(2);
+  const Catalogue theirs(context, {{20, 7, 7}});
+  PackedLists packed = packed_list(theirs);
+  const List list = theirs.unpacked(packed);
+  packed.signers.push_back({{2}, Signed<List>::by(key_of(relay_in(2)), context.scope(Purpose::kList), list).signature});
+  hear(packed);
+  hear(CatalogueNames{{}, theirs.names()});
+  EXPECT_EQ(count_of<Items>(hear(Want{{}, {{Kind::kList}, slots_of({{2}})}})), 0);
+  EXPECT_EQ(count_of<Items>(hear(Want{{}, {{Kind::kList}, slots_of({{1}})}})), 1);
 }
 
 TEST_F(ListsTest, ACatalogueIsServedOnceOnALink) {

@@ -10,8 +10,8 @@ namespace {
 
 constexpr Topic kPooledLists{Kind::kList};
 
-// Adds at most one list for each seat that is not in `had`.
-void unpack(const Catalogue& catalogue, const PackedLists& packed, Bitmap had, std::vector<Part>& whole) {
+// Adds one list for each seat that is not yet in `had`.
+void unpack(const Catalogue& catalogue, const PackedLists& packed, Bitmap& had, std::vector<Part>& whole) {
   Bytes body;
   for (const auto& [seat, signature] : packed.signers) {
     if (had.has(seat.value)) continue;
@@ -33,20 +33,22 @@ ListUnpacker::Sender* ListUnpacker::sender_of(LinkId link, Epoch epoch) {
   return &senders_[Seat{seats.members().front()}];
 }
 
-std::vector<Part> ListUnpacker::on_packed(LinkId link, const PackedLists& packed) {
+std::vector<Part> ListUnpacker::on_packed(LinkId link, PackedLists packed) {
   Sender* sender = sender_of(link, packed.epoch);
   if (sender == nullptr) return {};
   const Context& context = peers_.overlay().context();
   require(packed.signers.size() <= context.keys.size() &&
               packed.rest.size() <= largest_list_bytes(context.genesis(), context.state.roster.size()),
           "the list is too long");
+  // Each signer costs a whole list before its signature can be checked.
+  std::erase_if(packed.signers, [&](const auto& each) { return !peers_.all().at(link).seats.has(each.seat.value); });
   const Catalogue* catalogue = &gossip_.list_forms().own_catalogue();
   if (catalogue->hash() != packed.catalogue) {
     catalogue = fetched_.contains(packed.catalogue) ? &fetched_.at(packed.catalogue) : nullptr;
   }
   std::vector<Part> whole;
-  catalogue != nullptr ? unpack(*catalogue, packed, pool_.held(kPooledLists), whole)
-                       : await_catalogue(link, *sender, packed);
+  Bitmap had = pool_.held(kPooledLists);
+  catalogue != nullptr ? unpack(*catalogue, packed, had, whole) : await_catalogue(link, *sender, packed);
   return whole;
 }
 
@@ -75,9 +77,10 @@ std::vector<Part> ListUnpacker::on_catalogue(LinkId link, const CatalogueNames& 
   const Catalogue& catalogue = fetched_.emplace(*sender->catalogue, std::move(sent)).first->second;
   outbox_.count("catalogues_fetched");
   std::vector<Part> whole;
+  Bitmap had = pool_.held(kPooledLists);
   for (Sender& other : std::views::values(senders_)) {
     if (other.catalogue != catalogue.hash()) continue;
-    objection_to([&] { unpack(catalogue, std::exchange(other.waiting, {}), pool_.held(kPooledLists), whole); });
+    objection_to([&] { unpack(catalogue, std::exchange(other.waiting, {}), had, whole); });
   }
   return whole;
 }

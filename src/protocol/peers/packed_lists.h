@@ -4,15 +4,15 @@
 
 namespace driftway {
 
-// Makes packed lists whole again, and trades the catalogues that this takes. Only seats are heard, and each can have
-// the node keep one catalogue, and one list that waits for it.
+// Makes packed lists whole again, and trades the catalogues that this takes. A seat is heard only for itself, and can
+// have the node keep one catalogue, and one list that waits for it.
 class ListUnpacker {
  public:
   ListUnpacker(Outbox& outbox, Peers& peers, const Pool& pool, Gossip& gossip)
       : outbox_(outbox), peers_(peers), pool_(pool), gossip_(gossip) {}
 
   // Both return the lists that have become whole, which nobody has checked, and throw Invalid.
-  std::vector<Part> on_packed(LinkId link, const PackedLists& packed);
+  std::vector<Part> on_packed(LinkId link, PackedLists packed);
   std::vector<Part> on_catalogue(LinkId link, const CatalogueNames& message);
 
   void on_request(LinkId link, const GetCatalogue& request);
