@@ -96,10 +96,6 @@ Epoch Period::end_at(const Bound& bound) const {
   return unknown + static_cast<std::uint32_t>(std::min<std::int64_t>(closes_since, end_of_log_.value - unknown.value));
 }
 
-std::uint32_t Period::epochs_past_history() const {
-  return end().value - std::min(end(), notes_.back().epoch + 1).value;
-}
-
 EpochRange Period::epochs() const {
   const Epoch end = this->end();
   Epoch first = end - std::min(end.value, kUsualEpochs);

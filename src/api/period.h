@@ -28,11 +28,9 @@ class Period {
   // the day that `to` names.
   std::array<history::EpochNote, 2> ends() const;
 
-  // How many of the period's last epochs the history lacks, or may lack.
-  std::uint32_t epochs_past_history() const;
-  // Those are more than the one that a node has only just sealed, so the answer is out of date.
-  bool is_behind() const { return epochs_past_history() > (is_level_ ? 1 : 0); }
-  // The same, for an answer that lacks every epoch from `first` on.
+  // The history lacks the period's last epochs, or may lack them, so the answer is out of date.
+  bool is_behind() const { return lacks_its_end_from(notes_.back().epoch + 1); }
+  // The same, for an answer that lacks every epoch from `first` on. It may lack one that has only just been sealed.
   bool lacks_its_end_from(Epoch first) const { return first + (is_level_ && end() == end_of_log_ ? 1 : 0) < end(); }
 
  private:

@@ -44,6 +44,22 @@ class HistoryTest(MirrorsTest):
         self.assertEqual(self.history(*behind), (1, self.last - 1))
         self.assertEqual(self.history(*behind, "--epoch", self.last - 1), (0, self.last - 1))
 
+    def test_round_trips_of_a_period_that_lacks_its_last_epoch_are_a_failure(self):
+        lacked = self.last - 2
+
+        def answer(asked):
+            body = self.file(asked.path)
+            if "/history/epochs.json" in asked.path:
+                sheet = json.loads(body) | {"epochs_missing": 1, "missing": [[lacked, lacked]]}
+                body = json.dumps(sheet | {"rows": sheet["rows"][:-1]}).encode()
+            return asked.reply(body)
+
+        need(lambda: self.file(f"/v1/epochs/{lacked}/alarms.json"), "the history")
+        period = ["history", "round-trips", "--from", lacked - 1, "--to", lacked]
+        self.assertEqual(self.audit(*period, "--node", self.honest).returncode, 0)
+        done = self.audit(*period, "--node", self.serve(answer))
+        self.assertEqual((done.returncode, f"those epochs ({lacked})" in done.stderr), (1, True))
+
     def test_round_trips_must_lead_to_the_checkpoints_committee(self):
         checkpoint = self.checkpoint_of(self.last)
         question = ["round-trips", "--checkpoint", checkpoint, "--epoch", self.last - 4]

@@ -299,6 +299,7 @@ TEST_F(HistoryRoutes, AHistoryThatIsStuckIsBehindAndATrouble) {
   EXPECT_EQ(json("history/epochs.json")["behind"], false);
   node.view.epoch = {6};
   EXPECT_EQ(json("history/epochs.json")["behind"], true);
+  EXPECT_EQ(json("history/epochs.json?to=4")["behind"], true) << "that one was sealed an epoch ago";
   index->set_problem("the disk is full");
   EXPECT_THAT(*Api(sources(), Audience::kLocal).answer({.target = "/v1/status"}).body,
               HasSubstr("raises no alarms: the disk is full"));

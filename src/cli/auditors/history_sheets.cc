@@ -161,11 +161,12 @@ ListedEpochs epochs_in_period(const HistoryOptions& options) {
       throw Error("{} did not answer as a Driftway Audit node does", found.node);
     listed.epochs.push_back({epoch.get<std::uint32_t>()});
   }
-  // A node that is level lacks the epoch that it has only just sealed.
-  const bool lacks_only_the_last = found.epochs_missing == 1 && !listed.epochs.empty() &&
-                                   found.sheet.value("last_epoch", Json()) > listed.epochs.back().value;
-  if (found.epochs_missing > 0 && !lacks_only_the_last) tell("{}", scope_of(found));
-  listed.is_whole = !found.is_behind && (found.epochs_missing == 0 || lacks_only_the_last);
+  if (found.epochs_missing > 0) tell("{}", scope_of(found));
+  // A period that runs until now may end with an epoch that the node has only just sealed.
+  const Json last = found.sheet.value("last_epoch", Json());
+  const bool lacks_only_the_newest = options.query.at("to").empty() &&
+                                     found.sheet.value("missing", Json()) == Json::array({Json::array({last, last})});
+  listed.is_whole = !found.is_behind && (found.epochs_missing == 0 || lacks_only_the_newest);
   return listed;
 }
 
