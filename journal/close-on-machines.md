@@ -158,3 +158,7 @@ In the second of the rows one node dropped an honest peer with "the handshake is
 - Epochs of 90 s shorten some timers. Reports are announced every 0.23 s and not every second, and have less time to spread.
 - Each version ran once, with one to three epochs to a row, and not in turns. Its networks had other leaders and beacons.
 - The lab's stallers and liars play fixed tricks, and are not the worst that colluders can do.
+
+## Why a partition across the close costs one side its reports
+
+A block has 171 lists, and takes the reports that 86 of them name. A list cannot be taken back. So if two sides list while apart, only one can have its reports in the block, however long the leader waits. The others are refused with a proof, as they would be if the larger side had had a quorum.

@@ -5,12 +5,9 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 ## The log and nodes
 
 - 5,500 joins among 80,000 relays sealed in 5 to 10 s in three runs, but in 13.7 s in a fourth, on shared cores. That one probably lost a view.
-- 90 nodes with 256 seats on 5 cores, in epochs of 20 s, sealed epoch 0 and then stayed saturated for nine minutes without sealing another. Release 0.5.0 did so too, for the 100 s that it was given. A stall's own traffic may keep starved members from ending it.
-- After a partition of one third from two, the block refused all of the smaller side's reports, since its members listed 9 s after the heal and a leader waits for one.
-- With 9,000 relays on 24 overloaded cores, complete epochs [verified 38 to 40%](node-cpu.md#without-the-lanes-in-turns) even with probes that slow down. We did not look whether any node warned.
+- Members with a twentieth of a core [seal very slowly](node-cpu.md#nodes-with-a-twentieth-of-a-core), and once not at all.
 - Nobody has run collectors on real nodes beside those of 0.5.0.
 - A member offers what its list names only on its newest link, and only to linked members. A leader without links to the signers then gets late reports from its neighbours alone.
-- No test fails without the leader's two calls of `insist_on`.
 - The fuzzers' history has no genuine packed list, catalogue or tight outline, since its network is too small for them.
 - `ThinLines.LoseLittleMoreToWithheldDealingsThanToSilence` would fail on about 2 seeds of 12, so any change of the protocol can tip one of its three.
 - Colluders who jitter their answers may slow a witness's probes, or silence it, in a small network.

@@ -83,3 +83,9 @@ taskset -c 0-23 build/driftway-lab run --relays 9000 --nodes 24 --uneven --epoch
 
 **So a node's CPU shows no gain here.** That commit still had [the grid](piece-grid.md), which the wait includes. No false claim was accepted.
 The lab's cores were overloaded by its probes. The second run of the new code also waited 289 s for its host's processors, where the others waited under 16. In the other two, a complete epoch still verified under half of the honest, so [slowing the probes](saturated-hosts.md) does not cure every overload.
+
+We traced that on two cores, with 2,000 relays on 12 nodes and the same options. The complete epoch verified 60%, where the same world without packets verifies 86%. The two largest nodes, with 35% of the relays, had found their answers queued, reported no times, and warned. That accounts for the loss, so it is [the known fault of busy machines](bugs/busy-machines-report-nothing.md), and not a silent one. With 1,600 relays the epoch verified 82%, and on six nodes it was incomplete.
+
+## Nodes with a twentieth of a core
+
+90 nodes on 5 cores once sealed nothing for nine minutes. We ran 66 on 3 cores that compilers also used. Their first epoch sealed after 77 s, in view 5, which is about a usual close times their share of a core. No function took over 7% of the time. We did not wait for the second epoch, so this shows no livelock, and does not rule one out.

@@ -60,6 +60,32 @@ TEST(Wait, LeadersThatSentNoListArePassedOverWithoutATimeoutEach) {
   }
 }
 
+// Gossip alone asks two peers, and both may be colluders who never deliver.
+TEST(Wait, ALeaderAsksMoreMembersForALateReportThatItsBlockNeeds) {
+  Scene scene({.honest_nodes = 13, .honest_relays = 26, .seats = 13, .epoch_length = Seconds{240}});
+  scene.run_epochs(1);
+  const Context& context = *scene.record({1}).context;
+  const auto leads = [&](const Machine& node) { return node.hosts(context.keys[context.leader({}).value]); };
+  std::vector<Bytes> late;
+  scene.withhold_reports(leads(scene.node(0)) ? 1 : 0, late);
+  // Nodes have only just announced the first, so nothing but their lists tells of the second.
+  for (const auto& [report, before_close] : {std::pair(0, Milliseconds{100}), {1, Milliseconds{1}}}) {
+    scene.run_to_close(-before_close);
+    for (Machine& node : scene.simulation.machines) {
+      if (!leads(node)) node.submit(late.at(report));
+    }
+  }
+  int requests = 0;
+  scene.simulation.fabric.on_send = [&](const Bytes& bytes) {
+    const auto message = decode<Message>(bytes);
+    const auto* want = std::get_if<Want>(&message);
+    requests += want != nullptr && want->wanted.topic.kind == Kind::kReport ? 1 : 0;
+  };
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.node(0).disk.load<Decision>(Table::kDecision, {1}).value().header.reports, 26);
+  EXPECT_GT(requests, 2);
+}
+
 TEST(Wait, ANodeWithoutASeatSitsOutNoRequestToAPeerThatNeverDelivers) {
   Shape shape = five_and_two_colluders();
   shape.followers = 12;
