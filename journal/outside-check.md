@@ -323,3 +323,7 @@ Another model built the static program, the image and the C library for arm64. U
 ### Two readers
 
 Two models that had never seen the project each read the manual alone, and then said correctly how a claim is judged and what is promised. **Both would have stopped in verdict.md,** the first at the proof and the second at split towns. Each part was rewritten after its reader, and nobody new has read the last text.
+
+## Version 6 and the new close
+
+**The question:** do all three rounds of `release-check` pass on the new close and version 6, beside 0.5.0? Earlier failures were put down to load, and that was never shown. So each round gets a rented machine of 32 cores that does nothing else.
