@@ -57,6 +57,12 @@ def partners_in(report: bytes) -> int:
     return verify.Reader(report[10:]).count()
 
 
+def completes(report: bytes, rules: int) -> bool:
+    """Whether it counts toward a complete epoch."""
+    (answered, in_vain), partners = times_in(report), partners_in(report)
+    return 4 * answered >= partners > 0 and (rules < 6 or 5 * (answered + in_vain) >= 2 * partners)
+
+
 def km_between(lat: float, lon: float, other_lat: float, other_lon: float) -> float:
     a, b, apart = math.radians(lat), math.radians(other_lat), math.radians(lon - other_lon)
     return 6371 * math.acos(min(1, math.sin(a) * math.sin(b) + math.cos(a) * math.cos(b) * math.cos(apart)))
@@ -79,7 +85,7 @@ def blocks(log: Sealed) -> None:
         if log.before(epoch) in log.blocks:
             due = log.blocks[log.before(epoch)].header.next_close
             expect("Timely: age counts from the close that was due", statement.closed_at == min(due, nearest), story)
-        answering = sum(4 * times_in(each)[0] >= partners_in(each) > 0 for each in block.reports.values())
+        answering = sum(completes(each, log.rules.get(epoch, 5)) for each in block.reports.values())
         # From version 5 on, joiners count only after some time. No route says which relays those are.
         joiners = max(0, header.relays - log.blocks[0].header.relays) if log.rules.get(epoch, 5) >= 5 else 0
         surplus = 2 * answering - (header.relays - joiners)
