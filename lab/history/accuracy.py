@@ -96,12 +96,11 @@ def is_worse_than_ever(accuracy: Accuracy, controls: Sequence[Accuracies]) -> bo
 
 def compare_with_start(calm: Accuracies, later: Accuracies) -> Iterator[Finding]:
     """Controls miss a run that starts above them, and a decline that they share. Honest relays turn `contested` with no
-    fault, so that one loss is left to the controls. Other rules verify other relays, and need a start of their own."""
+    fault, so that one loss is left to the controls. New rules must do as well as those that the run began with."""
     once_verified = set().union(*(each.verified for each in calm.values()))
     for epoch, accuracy in (calm | later).items():
-        if accuracy.rules == calm[min(calm)].rules:
-            kept = accuracy._replace(verified=accuracy.verified | (once_verified & accuracy.contested))
-            yield near("as before the faults", epoch, kept.shares(), mean_shares(list(calm.values())))
+        kept = accuracy._replace(verified=accuracy.verified | (once_verified & accuracy.contested))
+        yield near("as before the faults", epoch, kept.shares(), mean_shares(list(calm.values())))
 
 
 def compare_with_launch(whole: Accuracies, launch: Accuracies) -> Iterator[Finding]:

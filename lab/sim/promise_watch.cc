@@ -2,9 +2,41 @@
 
 #include "log/restart_proof.h"
 #include "protocol/epoch/promises.h"
-#include "roster/absence.h"
 
 namespace driftway::sim {
+namespace {
+
+struct Excuses {
+  Bitmap away;
+  Bitmap excused;
+};
+
+// Stated apart from Absence, so that a mistake there cannot hide here.
+Excuses excuses_in(const Context& context) {
+  std::set<std::pair<std::optional<Epoch>, std::uint32_t>> longest_silent_first;
+  for (const std::uint32_t place : context.electorate.current.members()) {
+    longest_silent_first.emplace(context.state.roster[place].last_report, place);
+  }
+  const auto regulars = std::ssize(longest_silent_first);
+  if (regulars == 0) return {};
+  const std::optional<Epoch> attended = std::next(longest_silent_first.begin(), regulars / 2)->first;
+  std::erase_if(longest_silent_first, [&](const auto& each) { return each.first >= attended; });
+  const auto excused =
+      std::clamp<std::ptrdiff_t>(std::ssize(longest_silent_first) - 3 * regulars / 10, 0, regulars / 10);
+  Excuses excuses;
+  for (std::ptrdiff_t rank = 0; const auto& [last_report, place] : longest_silent_first) {
+    if (rank < excused) excuses.excused.add(place);
+    if (rank++ < excused + 3 * regulars / 10) excuses.away.add(place);
+  }
+  return excuses;
+}
+
+bool is_endorsements(const Bytes& message) {
+  static const std::size_t kTag = Message(Endorsements{}).index();
+  return !message.empty() && message.front() == kTag;
+}
+
+}  // namespace
 
 void PromiseWatch::on_commit(std::span<const Write> writes) {
   for (const Write& write : writes) {
@@ -31,10 +63,20 @@ void PromiseWatch::on_outcome(std::span<const Write> writes) {
   }
 }
 
+void PromiseWatch::on_delivery(Host host, const Event& event) {
+  const auto* received = std::get_if<Received>(&event);
+  if (received == nullptr || !is_endorsements(received->message)) return;
+  try {
+    const auto sent = std::get<Endorsements>(decode<Message>(received->message));
+    for (const auto& [place, signature] : sent.signatures) received_[{host, sent.record}].add(place);
+  } catch (const Error&) {
+    ++timeline_.counts["seen: malformed endorsements"];
+  }
+}
+
 void PromiseWatch::on_send(const Machine& honest, const Bytes& message) {
   static const std::size_t kItemsTag = Message(Items{}).index();
-  static const std::size_t kEndorsementsTag = Message(Endorsements{}).index();
-  if (message.front() == kEndorsementsTag) on_endorsements(honest, std::get<Endorsements>(decode<Message>(message)));
+  if (is_endorsements(message)) on_endorsements(honest, std::get<Endorsements>(decode<Message>(message)));
   if (message.front() != kItemsTag) return;
   Reader front(ByteView(message).subspan(1 + sizeof(Epoch)));
   const auto kind = front.get<Kind>();
@@ -68,9 +110,9 @@ void PromiseWatch::on_endorsements(const Machine& honest, const Endorsements& se
   const auto last = honest.disk.get(kLastEndorsed).transform(decode<RestartRecord>);
   const auto endorsed = records_.find(sent.record);
   const bool is_known = endorsed != records_.end();
-  const auto is_its_own = [&](std::uint32_t place) {  // Nobody else has sent it.
+  const auto is_its_own = [&](std::uint32_t place) {  // Nobody has sent it to this node.
     return !population_.colludes(reference_[sent.epoch].context->electorate.keys.at(place)) &&
-           !(is_known && endorsed->second.signatures.contains(place));
+           !received_[{honest.host, sent.record}].has(place);
   };
   const bool has_the_floor = is_known && last && last->first_epoch() >= endorsed->second.record.first_epoch();
   demand(has_the_floor || std::ranges::none_of(sent.held.members(), is_its_own),
@@ -105,10 +147,10 @@ bool PromiseWatch::could_pass_gate(Epoch epoch) const {
   const Context& last = *reference_[epoch - 1].context;
   const std::vector<PublicKey>& keys = context.electorate.keys;
   if (carries(epoch, places, context.electorate.former)) return true;
-  const Absence absence = Absence::among(last.electorate.current, last.state.roster);
-  for (const std::uint32_t then : absence.away.members()) {
+  const auto [away, excused] = excuses_in(last);
+  for (const std::uint32_t then : away.members()) {
     const std::uint32_t place = std::ranges::find(keys, last.electorate.keys[then]) - keys.begin();
-    absence.excused.has(then) ? places.add(place) : places.remove(place);
+    excused.has(then) ? places.add(place) : places.remove(place);
   }
   return carries(epoch, places, context.electorate.former);
 }
@@ -119,8 +161,7 @@ void PromiseWatch::check_each_key() const {
   for (const auto& [hash, endorsed] : records_) {
     const Epoch stalled = endorsed.record.stalled_epoch();
     const Electorate& electorate = reference_[stalled].context->electorate;
-    const auto [regulars, away, excused] =
-        Absence::among(electorate.current, reference_[stalled].context->state.roster);
+    const auto [away, excused] = excuses_in(*reference_[stalled].context);
     Bitmap against_excuses = away - excused;
     for (const auto& [place, signature] : endorsed.signatures) {
       if (!away.has(place)) against_excuses.add(place);
@@ -128,7 +169,7 @@ void PromiseWatch::check_each_key() const {
     for (const auto& [place, signature] : endorsed.signatures) {
       const PublicKey& key = electorate.keys[place];
       if (population_.colludes(key)) continue;
-      demand(!excused.has(place) || carries(stalled, against_excuses, regulars),
+      demand(!excused.has(place) || carries(stalled, against_excuses, electorate.current),
              "Promise: a key that epoch {} excuses has endorsed a record that too few others have", stalled.value);
       demand(endorsed_for.emplace(stalled, endorsed.record.first_epoch(), place).second,
              "Promise: an honest key has endorsed two records that go from epoch {} to {}", stalled.value,

@@ -21,6 +21,7 @@ class PromiseWatch {
 
   void on_commit(std::span<const Write> writes);
   void on_outcome(std::span<const Write> writes);
+  void on_delivery(Host host, const Event& event);
   void on_send(const Machine& honest, const Bytes& message);
 
   const std::map<Digest, Endorsed>& records() const { return records_; }  // All that an honest node has endorsed.
@@ -42,6 +43,7 @@ class PromiseWatch {
   std::map<Epoch, Bitmap> pledges_;
   std::map<Epoch, Bitmap> sent_;  // Of those.
   std::map<Digest, Endorsed> records_;
+  std::map<std::pair<Host, Digest>, Bitmap> received_;  // The places whose endorsements of a record a host was sent.
 };
 
 }  // namespace driftway::sim

@@ -17,7 +17,11 @@ Simulation::Simulation(const Shape& its_shape, std::uint64_t seed)
     : shape(its_shape),
       timeline(seed),
       population(shape, seed),
-      fabric(timeline, [this](Host host, Event event) { machines[host].deliver(std::move(event)); }),
+      fabric(timeline,
+             [this](Host host, Event event) {
+               promises.on_delivery(host, event);
+               machines[host].deliver(std::move(event));
+             }),
       reference(timeline, population.network()),
       checker(timeline, fabric, population, reference) {
   timeline.note("{}", shape.describe());
@@ -61,9 +65,9 @@ bool Simulation::progresses_until(const std::function<bool()>& holds, Time at_mo
     return checker.has_lost_vote(key, machines) &&
            std::ranges::any_of(honest, [&](const Machine* machine) { return machine->holds_back(key); });
   });
-  if (!are_too_many_without_tickets(seats, context) &&
-      !checker.has_lost_the_pledges(promises.pledges_for(context.epoch()), machines)) {
-    return false;
+  if (!are_too_many_without_tickets(seats, context)) {
+    if (!checker.has_lost_the_pledges(promises.pledges_for(context.epoch()), machines)) return false;
+    ++timeline.counts["seeds: stopped by the open bug lost-disks-without-seats-stop-the-log"];
   }
   for (const Machine* machine : honest) {
     if (!machine->is_running() || machine->view().seats.empty()) continue;

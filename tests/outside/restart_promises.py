@@ -21,6 +21,22 @@ def gaps(log: Sealed) -> None:
         expect("No fork: an orphan follows an epoch of the line", log.before(epoch) in log.line, f"epoch {epoch}")
 
 
+def passes_with_excuses(log: Sealed, side: set[str], epoch: int) -> bool:
+    """Whether these relays may decide the epoch after this one. The silent beyond 30% are excused, up to 10%, and then
+    none of the longest silent counts for itself."""
+    ids = list(log.verdicts[min(log.verdicts)])  # By their places.
+    blocks = [log.blocks[each] for each in sorted(log.line_to(epoch) - {epoch}) if each in log.blocks]
+    last_report = [
+        max((at for at, each in enumerate(blocks) if place in each.reports), default=-1) for place in range(len(ids))
+    ]
+    attended = sorted(last_report)[len(ids) // 2]
+    silent = sorted((place for place, at in enumerate(last_report) if at < attended), key=last_report.__getitem__)
+    without_excuse = 3 * len(ids) // 10
+    excused = min(max(len(silent) - without_excuse, 0), len(ids) // 10)
+    away = {ids[place] for place in silent[: without_excuse + excused]}
+    return 5 * (len(side - away) + excused) >= 3 * len(ids)
+
+
 def gate(log: Sealed) -> None:
     """While the roster is the founders'. The epoch that was open at the cut may have its pledges already."""
     editions = log.record.noted("directory")
@@ -37,9 +53,8 @@ def gate(log: Sealed) -> None:
             furthest = max((status["epoch"] for at, status in statuses if at < apart.start), default=0)
             # Polls come late, so the epoch may have opened a little before any showed it.
             at_the_cut = sum(at < apart.details["since"] + 1 for at in log.first_seen.values())
-            last = log.blocks.get(log.before(at_the_cut))
-            if last and 2 * len(keys) >= last.header.relays and len(last.reports) < 0.7 * last.header.relays:
-                continue  # Some of those who were away already are excused.
+            if passes_with_excuses(log, {log.record.keys[key] for key in keys}, at_the_cut):
+                continue
             if log.rules.get(at_the_cut + 1, log.rules.get(at_the_cut, 0)) >= 5:
                 holds = len(log.line_to(furthest) - log.line_to(at_the_cut) - log.restarts.keys()) <= 1
                 story = f"{side} went from {at_the_cut} to {furthest}"

@@ -91,9 +91,13 @@ class Sealed:
     def is_skipped(self, epoch: int) -> bool:
         return any(restart.base < epoch < first for first, restart in self.restarts.items())
 
+    def is_orphan(self, epoch: int) -> bool:
+        """Only if the record proves that a quorum decided it."""
+        return epoch in self.orphans or (epoch in self.unsealed and epoch not in self.line)
+
     def may_follow(self, earlier: int, later: int) -> bool:
         """As a node's newest verdict, which goes back only from an orphan's, and by that one alone."""
-        if self.is_skipped(earlier) and earlier not in self.line:
+        if self.is_orphan(earlier):
             earlier = max(self.verdicts.keys() & self.line_to(self.before(earlier)), default=0)
         return later >= earlier
 

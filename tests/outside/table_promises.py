@@ -68,7 +68,7 @@ def in_order(log: Sealed) -> None:
                 if named or is_latest or not shown:
                     shown.append((exchange.got, epoch))
             elif named and before is not None and not is_latest and exchange.status == 404:
-                holds = store in emptied and all(log.is_skipped(epoch) for _, epoch in shown)
+                holds = store in emptied and all(log.is_orphan(epoch) for _, epoch in shown)
                 expect("Latest: a store that had a table still serves one", holds, f"{exchange} {exchange.body!r}")
 
 
