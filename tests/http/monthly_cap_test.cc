@@ -71,7 +71,7 @@ TEST_F(MonthlyCapTest, NeitherRestartsNorAnIdleMonthNorAClockThatWasSetBackGiveM
   std::uint64_t bytes = 0;
   for (int start = 0; start < 50; ++start, slow_by += 24h, restart()) bytes += take_all();
   EXPECT_LE(bytes, kBytesADay);
-  time += 4h;
+  time += 3h;
   EXPECT_GT(take_all(), 0U);
 }
 
@@ -112,6 +112,20 @@ TEST_F(MonthlyCapTest, KeepsSomeForRefusalsAndThenSendsNothing) {
   while (cap->spend(newcomer(), 100)) bytes += 100;
   EXPECT_GT(bytes, 0U);
   EXPECT_LT(bytes, kBytesADay / 8);
+}
+
+// A further hour's worth is kept for large answers.
+TEST_F(MonthlyCapTest, KeepsOnlyATwelfthForRefusalsAlone) {
+  restart(3 * kCapBytes);
+  take_all();
+  time += 1min;
+  std::size_t large = 4 << 20;
+  while (!cap->admits(address(1), large) && large > 0) large -= 1024;
+  ASSERT_TRUE(cap->spend(address(1), large));
+  std::uint64_t bytes = 0;
+  while (cap->spend(newcomer(), kFileBytes)) bytes += kFileBytes;
+  EXPECT_GT(bytes, 0U);
+  EXPECT_LT(bytes, 3 * kBytesADay / 12);
 }
 
 TEST_F(MonthlyCapTest, CountsConnectionsThatAskForNothing) {

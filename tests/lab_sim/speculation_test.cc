@@ -62,6 +62,19 @@ TEST(Speculation, ALateReportIsTakenInByASecondOne) {
   EXPECT_EQ(late.counter(7, "forecasts_used"), 2);
 }
 
+TEST(Speculation, ALateReportCostsOneMoreJudgingWheneverItComes) {
+  for (int seconds = 10; seconds >= 2; --seconds) {
+    LateSender late;
+    const auto judgings = [&] { return late.counter(7, "forecasts_made") + late.counter(7, "blocks_judged"); };
+    late.scene.run_to_close(Seconds{-seconds});
+    const std::uint64_t before = judgings();
+    late.scene.node(1).submit(late.report());
+    late.scene.run_epochs(1);
+    EXPECT_EQ(late.scene.last_sealed().block->header.reports, 7) << seconds;
+    EXPECT_EQ(judgings(), before + 1) << seconds;
+  }
+}
+
 TEST(Speculation, IsNotBegunSoLateThatTheBlockWouldWaitForIt) {
   LateSender late;
   late.scene.run_to_close(Seconds{-3});

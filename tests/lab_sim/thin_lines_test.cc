@@ -136,13 +136,15 @@ TEST(ThinLines, RecoverInTimeThoughDealingsAreWithheld) {
   EXPECT_TRUE(scene.simulation.run_until([&] { return scene.simulation.all_sealed({1}); }, kTimeToHeal / 2));
 }
 
-Time recovery_from_a_stall(const TrickMix& mix, std::uint64_t seed) {
-  Scene scene(on_version_4({.honest_nodes = 9,
-                            .honest_relays = 42,
-                            .colluding_nodes = 6,
-                            .colluding_relays = 7,
-                            .seats = 49,
-                            .epoch_length = Seconds{3600}}),
+Time recovery_from_a_stall(const TrickMix& mix, std::uint64_t seed, RuleVersion rules) {
+  Scene scene({.honest_nodes = 9,
+               .honest_relays = 42,
+               .colluding_nodes = 6,
+               .colluding_relays = 7,
+               .seats = 49,
+               .epoch_length = Seconds{3600},
+               .first_rules = rules,
+               .last_rules = rules},
               mix, seed);
   scene.run_epochs(1);
   for (Machine& node : scene.simulation.machines) {
@@ -156,11 +158,20 @@ Time recovery_from_a_stall(const TrickMix& mix, std::uint64_t seed) {
   return scene.simulation.timeline.now() - healed_at;
 }
 
-TEST(ThinLines, LoseLittleMoreToWithheldDealingsThanToSilence) {
+void expect_little_lost_to_withheld_dealings(RuleVersion rules) {
   for (const std::uint64_t seed : {1, 2, 3}) {
-    EXPECT_LT(recovery_from_a_stall({{Trick::kStall, Trick::kNeverDeliver}}, seed),
-              3 * recovery_from_a_stall({{Trick::kStall}}, seed) / 2);
+    const Time withheld = recovery_from_a_stall({{Trick::kStall, Trick::kNeverDeliver}}, seed, rules);
+    EXPECT_LE(withheld, Seconds{41}) << "seed " << seed;
+    EXPECT_LT(withheld, 3 * recovery_from_a_stall({{Trick::kStall}}, seed, rules) / 2) << "seed " << seed;
   }
+}
+
+TEST(ThinLines, LoseLittleMoreToWithheldDealingsThanToSilence) {
+  expect_little_lost_to_withheld_dealings(kNewestRules);
+}
+
+TEST(ThinLines, LoseAsLittleToWithheldDealingsOnTheOldestRules) {
+  expect_little_lost_to_withheld_dealings(kOldestRules);
 }
 
 // Members then lack a few large pieces, and some of those who could pass them on do not.
