@@ -60,10 +60,14 @@ std::optional<std::size_t> expected_relays(const NodeView& view) {
   return context && context->takes_attendance() ? std::optional(context->expected.count()) : std::nullopt;
 }
 
+// A verdict of version 4 may have only the directory's rows for its size, by which any adoption would look full.
 std::optional<std::uint32_t> network_relays(const Call& call) {
+  const std::shared_ptr<const Directory>& own = call.view.directory;
+  if (!own || own->network_size == 0) return std::nullopt;
   const auto last = call.view.last_complete.and_then(
       [&](Epoch epoch) { return call.sources.archive.load<Decision>(Table::kDecision, epoch); });
-  return last && last->header.directory_size != 0 ? std::optional(last->header.directory_size) : std::nullopt;
+  if (!last || last->header.directory_size == 0) return std::nullopt;
+  return std::max(last->header.directory_size, own->network_size);
 }
 
 Json record_json(const std::optional<RestartRecord>& record) {
@@ -273,7 +277,8 @@ HttpResponse metrics(const Call& call) {
   if (const auto expected = expected_relays(view))
     gauge("expected_relays", "Those of them that are expected to report.", *expected);
   if (const auto all = network_relays(call))
-    gauge("network_relays", "All of the network's relays, by the last verdict.", *all);
+    gauge("network_relays", "All of the network's relays, by the last verdict or the directory if that has more.",
+          *all);
   if (const auto pledged = view.restart.last_pledged_percent) {
     gauge("pledged_percent", "The regular relays that pledged in the last epoch. The log can stop below 60.", *pledged);
   }

@@ -55,6 +55,17 @@ TEST_F(RoutesTest, TheLatestStateIsDatedBeforeTheNextEpochOpens) {
   EXPECT_THAT(get("/v1/epochs/latest/state").headers.lines(), HasSubstr("Driftway-Epoch: 0"));
 }
 
+TEST_F(RoutesTest, TheNetworksSizeIsNeverOnlyTheRowsThatVersion4Counts) {
+  log.seal();
+  log.put(Table::kDecision, Epoch{0}, Decision{{.directory_size = 3}});
+  log.view.directory = std::make_shared<const Directory>();
+  EXPECT_EQ(json("/v1/status")["network_relays"], Json());
+  log.view.directory = std::make_shared<const Directory>(Directory{.network_size = 80});
+  EXPECT_EQ(json("/v1/status")["network_relays"], 80);
+  log.put(Table::kDecision, Epoch{0}, Decision{{.directory_size = 90}});
+  EXPECT_THAT(*get("/metrics").body, HasSubstr("\ndriftway_network_relays 90\n"));
+}
+
 TEST_F(RoutesTest, StatusNamesRulesThatThisProgramLacks) {
   log.view.rules = kNewestRules;
   EXPECT_EQ(json("/v1/status")["troubles"], Json::array());

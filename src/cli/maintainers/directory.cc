@@ -155,8 +155,8 @@ void run_directory(const DirectoryOptions& options) {
   for (const std::string& doubt : draft.doubts) doubts.add(doubt);
   doubts.settle(options.force);
   if (draft.network_size == 0) {
-    tell("the source states no {}, so verdicts will take its {} relays for the whole network", kNetworkSizeColumn,
-         draft.relays.size());
+    tell("{} relays are listed. The source states no {}, so nobody can tell what share of the network that is",
+         draft.relays.size(), kNetworkSizeColumn);
   } else {
     tell("{} of the network's {} relays are listed", draft.relays.size(), draft.network_size);
   }
