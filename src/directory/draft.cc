@@ -33,6 +33,14 @@ std::vector<std::string> settle_removals(Draft& draft, const DraftBasis& basis) 
   return lost;
 }
 
+// Onionoo names a router for a week after it has stopped. So time does not explain one that it leaves out.
+std::size_t unexplained(const std::vector<std::string>& lost, const TorConsensus& source) {
+  if (!source.stopped) return 0;
+  std::set<std::string_view> named(source.stopped->begin(), source.stopped->end());
+  for (const TorRouter& router : source.routers) named.insert(router.fingerprint);
+  return std::ranges::count_if(lost, [&](const std::string& id) { return !named.contains(id); });
+}
+
 void doubt_if_older(Draft& draft, std::string_view source, std::optional<WallTime> time, std::optional<WallTime> last) {
   if (!time || !last || *time >= *last) return;
   draft.doubts.push_back(fmt::format("{} is from {}, and the last edition had a newer one, from {}", source,
@@ -99,12 +107,15 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
     draft.relays[id] = {{wish.listing.key, addresses}, wish.endorsed_at};
   }
 
-  const std::size_t lost = settle_removals(draft, basis).size();
+  const std::vector<std::string> lost = settle_removals(draft, basis);
   const auto passed = source.valid_after - basis.last_source_time.value_or(source.valid_after);
   const std::size_t hours = std::clamp<std::int64_t>(passed / std::chrono::hours{1}, 1, kMostHoursOfLoss);
-  if (lost > 1 && 100 * lost > hours * kMostLostPercentAnHour * basis.last.size()) {
+  const auto is_too_many = [&](std::size_t relays, std::size_t in_hours) {
+    return relays > 1 && 100 * relays > in_hours * kMostLostPercentAnHour * basis.last.size();
+  };
+  if (is_too_many(lost.size(), hours) || is_too_many(unexplained(lost, source), 1)) {
     draft.doubts.push_back(fmt::format("{} of the last edition's {} relays are gone, so this may be only a part of Tor",
-                                       lost, basis.last.size()));
+                                       lost.size(), basis.last.size()));
   }
   if (source.valid_after > now + kMostAhead) {
     draft.doubts.push_back(fmt::format("Tor's list is from {}, which is in the future", utc_text(source.valid_after)));

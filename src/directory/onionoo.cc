@@ -61,13 +61,17 @@ class RelayTaker {
     return false;
   }
 
-  TorConsensus consensus;
+  TorConsensus consensus{.stopped = std::vector<std::string>()};
 
  private:
   void take(const Details& relay) {
     ++count_;
     try {
-      if (member_of(relay, "running", Details::value_t::boolean) == true) consensus.routers.push_back(router_in(relay));
+      if (member_of(relay, "running", Details::value_t::boolean) == true) {
+        consensus.routers.push_back(router_in(relay));
+      } else if (const auto named = relay.find("fingerprint"); named != relay.end() && named->is_string()) {
+        consensus.stopped->push_back(tor_fingerprint(named->get<std::string>()).value_or(""));
+      }
     } catch (const Invalid& cause) {
       consensus.skipped.push_back(fmt::format("{}, relay {}: {}", name_, count_, cause.what()));
     }

@@ -30,6 +30,8 @@ struct TorConsensus {
   std::vector<TorRouter> routers;
   std::vector<std::string> skipped;  // For each router whose lines are malformed: the file, the line and the cause.
   bool is_unchecked = false;         // As a test network's may be.
+  // Only of a source that nobody signs, and that may therefore be a part: the routers that it names as not running.
+  std::optional<std::vector<std::string>> stopped;
 };
 
 // As TorRouter has it, from any of Tor's spellings: in either case, in groups, after a `$`, or before `~NICKNAME` or

@@ -1,5 +1,7 @@
 #include "directory/draft.h"
 
+#include <fmt/ranges.h>
+
 #include "directory/directory_file.h"
 #include "directory/onionoo.h"
 #include "tests/support/fixtures.h"
@@ -148,6 +150,27 @@ TEST(Onionoo, GivesTheRunningRelaysAndNamesTheMalformed) {
   EXPECT_EQ(read.routers[0].fingerprint, std::string(40, 'E'));
   EXPECT_EQ(to_string(read.routers[0].addresses), "192.0.2.1 2001:db8::1");
   EXPECT_THAT(read.skipped, ElementsAre(HasSubstr("d.json, relay 3"), HasSubstr("d.json, relay 4")));
+}
+
+TEST(Onionoo, ThatLeavesOutOverATenthIsDoubtedHoweverOldTheLastEditionIs) {
+  const auto is_doubted = [](int left_out, int stopped) {
+    DraftBasis basis{.last_source_time = WallTime{}};
+    std::vector<std::string> relays;
+    for (int relay = 0; relay < 100; ++relay) {
+      const std::string id = fmt::format("{:040X}", relay);
+      basis.last[id] = {{{}, parse_addresses("192.0.2.9")}};
+      if (relay < left_out) continue;
+      relays.push_back(fmt::format(R"({{"fingerprint":"{}","running":{},"or_addresses":["192.0.2.9:9001"]}})", id,
+                                   relay >= left_out + stopped));
+    }
+    const TorConsensus source = parse_onionoo_details(
+        fmt::format(R"({{"relays_published":"2027-01-08 12:00:00","relays":[{}]}})", fmt::join(relays, ",")), "d.json");
+    return !draft_from_tor(source, {}, basis, source.valid_after).doubts.empty();
+  };
+  EXPECT_TRUE(is_doubted(11, 0));
+  EXPECT_FALSE(is_doubted(10, 0));
+  EXPECT_FALSE(is_doubted(5, 15));
+  EXPECT_TRUE(is_doubted(0, 21));
 }
 
 TEST(Onionoo, IsNotStoppedByHalfALetterInAnotherField) {
