@@ -2,6 +2,8 @@
 
 Models that tested release 0.5.0, and the mends since, left these. Each was seen once or only read, so none is a recorded bug yet. Take one off when it is mended, recorded or shown harmless.
 
+[The gaps in the tests](bugs/gaps-in-the-tests.md) are listed apart.
+
 ## The log and nodes
 
 - 5,500 joins among 80,000 relays sealed in 5 to 10 s in three runs, but in 13.7 s in a fourth, on shared cores. That one probably lost a view.

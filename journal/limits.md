@@ -21,8 +21,7 @@ So we pinned each with a test that shows the limit, and did not file it as a bug
 | Limit | Why no client can do better | Test |
 |---|---|---|
 | `--country` offers a relay across the border. | The same rows appear when that relay is honest, and colluders have faked the town whose relays it hides. | `ChoiceTest.CannotTellAnHonestTownFromAFakedOneBesideALooseProof` |
-| `preview` is wrong without pings. | Two providers at one place give it the same input, and only one of them may route well enough. The next hour's luck is unknown too. | `Joins.HaveThePreviewedStatusInWildWorlds` |
 | Mirrors see nearly every client. | A late verdict looks like mirrors that withhold it, so a client must ask on, or trust its own few. | `Mirrors.WithAFairShareOfTheDrawStillSeeNearlyEveryClientInADay` |
 | Renewal needs one honest party. | Whoever has the old keys can sign a whole second history, and nothing in it tells it from the true one. | `ForgedRenewalTest.PassesIfNoHonestPartyCanBeReached` |
-| Each block of a machine gets a share. | A verdict cannot tell it from as many machines in one town. | `Weights.GiveEachBlockOneShareInEitherFamily` |
+| Each block of a machine gets a share. | Its operator reports any times between its own relays, and can delay each address apart. So it can give just the times of as many machines in one town, and any rule that merged them would merge those too. | `Weights.GiveEachBlockOneShareInEitherFamily` |
 | Clients wait 56 minutes after a stall. | Mirrors of 4 Mbit/s need 51 for those bytes. | The benchmark `client_crowd stall` |

@@ -8,5 +8,5 @@ Status: fixed
 - **Fix.** A follower that stops closes the hop a second time, by two other options. `ExitNodes` names only a few decoys, and `ExcludeNodes` bars those and every router that a `.exit` map names. So no one option opens the hop, and onion streams still pass. A follower that was behind its own Tor used to leave those held, and no longer does. The next follower takes its part out of `ExcludeNodes`.
   A Tor with full descriptors can take any relay as the exit for its own address. That one holds all streams instead, as after a reload. [Other ways](../tor-exclusions.md#after-a-follower-has-stopped) lost.
 - **Cost.** Until a follower returns, Tor uses up to eight exits at no hop, and builds no onion circuit once all of those have left the consensus. A relay, or a Tor with full descriptors, visits no onion meanwhile.
-- **Limit.** Tor obeys its controllers. One that replaces `ExcludeExitNodes` and also `ExcludeNodes` or `ExitNodes` has undone both closings.
+- **Left.** [A controller can still undo both closings](a-controller-can-undo-both-closings.md).
 - **Tests.** `faults.tor.exits_stay_closed_after_a_stop_though_a_controller_sets_its_own_exclusion`, and `TorChoice.BarsItsDecoysAndEveryNamedExitButAGuardOnlyIfItMust`.

@@ -1,6 +1,8 @@
 # A claim 160 km from the honest is beyond their word
 
-Status: limit
+Status: open as part of [another](version-5-verifies-alike-worlds.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Found by** a model that attacked version 3 of the rule.
 - **Cause.** Dissent is heard within a radius, though witnesses beyond it could tell. This is the arena's `aside` and `outlying`.

@@ -1,6 +1,8 @@
 # countries and radius_km can leave out the true place
 
-Status: limit
+Status: open as part of [another](version-5-verifies-alike-worlds.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Known from the project's own records.** It was missing for 0.13% of liars, under an older rule.
 - **Cause.** They rest on the believed witnesses, and colluders who hold a town are believed.

@@ -1,6 +1,8 @@
 # Liars with standing are verified in towns with no honest witness
 
-Status: limit
+Status: open as part of [another](version-5-lets-founders-take-a-town.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Known from the project's own records.** It is most of what `empty`, `mixed` and `small` accept, and what puts `spread` near 1%.
 - **Cause.** Nobody is near enough to dissent, and a good host is not late.

@@ -1,6 +1,8 @@
 # Real machines at a claim vouch for far ones
 
-Status: limit
+Status: open as part of [another](version-5-believes-escorts.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Known from the project's own records.** Version 1 accepts 16% in `escorted` and 26% in `late-escorted`, on 40 seeds.
 - **Cause.** Escorts are quick with the honest and with liars, so both are in one side.

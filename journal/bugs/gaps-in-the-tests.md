@@ -1,8 +1,8 @@
 # Gaps in the tests, where nothing had been eased
 
-Status: limit
+Status: unfinished
 
-Known from the project's own records.
+Known from the project's own records. These are no limits, but work that is still to do, and [the leads](../leads.md) point here.
 
 | Gap | Now |
 |---|---|

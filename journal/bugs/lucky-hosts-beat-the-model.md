@@ -1,6 +1,8 @@
 # A host that beats the fastest curve passes from just over 1,000 km
 
-Status: limit
+Status: open as part of [another](version-5-trusts-the-fastest-curve.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Known from the project's own records.** A search got a third of 600 newcomers accepted.
 - **Cause.** The curve is the second percentile of real routes, and not a bound.

@@ -1,6 +1,8 @@
 # Lying towns prove each other against honest dissent
 
-Status: limit
+Status: open as part of [another](version-5-verifies-alike-worlds.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Known from the project's own records.** Scattered liars also raise the allowance for dissent.
 - **Cause.** An undisputed town gives proof, and in calm worlds 14 to 63% of the roster has no chain of proof to an anchor.

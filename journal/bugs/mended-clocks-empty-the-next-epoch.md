@@ -12,6 +12,7 @@ Status: fixed
 - **Fix.** Under version 5 a member's `Progress` says whether its wall clock is long past the close. A member believes its own once a quorum that has the epoch open says so, and lists that time.
   A lone fast clock beside f colluders is no quorum. Those who play false lists now tell that lie too, and `Cutoff.OneFastClockBesideFFalseListsEmptiesNoEpoch` still passes.
 - **Cost.** Clocks that all step forward in mid-epoch, and are still wrong at the close, look just the same, and now log their time. If that sets a close that is out of reach, an empty epoch of seconds follows once they are right, and the next verdict is on time.
-- **Left.** Members that hear a quorum only through others, or that run version 4, list the logged close as before. Release 0.4.0 closes a link that brings it the new flag.
+- **Left.** Under version 4, which is frozen, members list the logged close as before. Release 0.4.0 closes a link that brings it the new flag.
+  This record once said the same of members that hear a quorum only through others. But those never take their clock for fast, and `Cutoff.SlowClocksThatArePutRightLeaveTheNextHourWholeThoughFewMembersLink` finds no empty epoch.
 - **Tests.** `Cutoff.SlowClocksThatArePutRightBeforeTheLoggedCloseLeaveTheNextEpochWhole` and `SlowClocksThatArePutRightLeaveTheNextHourWhole`. `ClocksThatWereAllSlowAndArePutRightCostNoEpoch` no longer allows for an empty epoch.
   `ClocksThatAreAllFastFromMidEpochUntilItsSealPutOffNoVerdict` has the cost.

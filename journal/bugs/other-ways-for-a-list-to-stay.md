@@ -13,4 +13,4 @@ Found by a model that did not build [the follower's hold on Tor](../owned-tor.md
 
 - **Why printing still exits with 0.** A script that replaces its file only after a success would otherwise keep the last list of 0.4.0 for good.
 - **Not built.** Tor could be asked for an event each second, so that its kernel gives up a broken line. That takes about 15 minutes, in which the list may have expired.
-- **Left.** A tunnel that the user leads from loopback to another machine cannot be told from Tor itself. The manual warns of it.
+- **Left.** [A tunnel from loopback to another machine](a-broken-tunnel-keeps-tors-list.md) is an open bug.

@@ -1,6 +1,8 @@
 # Lying towns get a flood's dissenters discounted
 
-Status: limit
+Status: open as part of [another](version-5-verifies-alike-worlds.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Found by** a model that attacked the first mends of rule version 2. 270 of 270 passed for Johannesburg against six honest witnesses.
 - **Cause.** Liars in empty towns around pad their times to the honest. That showed a false line, and makes the honest lag as "proven" towns time them.

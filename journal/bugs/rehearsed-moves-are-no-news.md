@@ -1,6 +1,8 @@
 # Movers who first slow their answers leave without a trace
 
-Status: limit
+Status: open as part of [another](version-5-verifies-movers.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Found by** a model that attacked version 3 of the rule.
 - **Cause.** A pair's past lasts about twelve epochs, so padded times become the standard. The move is then no news, and seats get the benefit of an old quarrel however many dissent. This is the arena's `shedding`.

@@ -1,6 +1,6 @@
 # `relaunch` cannot see what happened after all its folders had stopped
 
-Status: limit
+Status: obsolete, since a restart has replaced that command
 
 - **Known from** the project's own records. A folder that was rolled back or left behind counts toward the seats heard, so a final block can be left out.
 - **Mended in part.** Every sign that the folders or the directory can hold is [used](relaunch-counts-retired-folder.md), and the summary gives the time of the stalled epoch's close.

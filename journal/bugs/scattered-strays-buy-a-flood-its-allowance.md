@@ -1,6 +1,8 @@
 # Colluders in other towns raise a flood's allowance
 
-Status: limit
+Status: open as part of [another](version-5-verifies-alike-worlds.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Found by** a model that attacked rule version 2. 630 who answered 18 ms late let 740 take Reykjavik from 50 witnesses. So did 12% of slow homes, with no helper.
 - **Cause.** A side may have more dissenters, in proportion to its size, if other towns have many relays outside their largest side.

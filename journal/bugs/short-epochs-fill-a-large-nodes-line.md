@@ -1,6 +1,6 @@
 # In very short epochs a large node's own probes filled its line
 
-Status: fixed
+Status: open
 
 - **Found by** a model that tested the page.
 - **How it showed.** `driftway-lab run --relays 600 --nodes 5 --epoch-seconds 20` verified about 75% of the honest, and raised false alarms for one node.
@@ -26,3 +26,7 @@ Status: fixed
 
 - **Left.** A line must still carry those slow rounds, which take 7.5 Mbit/s each way at the default limit. On a slower one, such short epochs need a lower `probes_per_second` on all nodes.
 - **Test.** `ShortWindow.LeavesALargeNodesLineFreeForSomeOfEachPairsTurns`.
+
+## Open again
+
+The fix moved the line that is needed from 17 Mbit/s to 7.5, and did not end the fault. `ShortWindow.LeavesALineOfHalfThatFreeToo` is the expected failure, at 6 Mbit/s. It takes epochs of seconds and over a hundred relays on one node.

@@ -1,6 +1,8 @@
 # A lying witness that answers only its friends is never dismissed
 
-Status: limit
+Status: open as part of [another](version-5-verifies-alike-worlds.md)
+
+This was filed as a limit. But two worlds with the same reports show only that one of them is misjudged, and a rule could refuse both. The attempts below were made under older rules.
 
 - **Known from the project's own records.** It was still a witness after 30 epochs.
 - **Cause.** It is `offline`, which costs nothing, as for a region that is cut off.

@@ -19,5 +19,5 @@ Status: fixed
   So it delays the attack as much as the defence, and makes old and new nodes disagree. A key that the old one has not signed for already starts without standing.
 - **Mended in part.** A Tor relay has one already: its own consensus. [The manual](../../docs/directory.md#trust-no-maintainer) now has a node make its own editions from that, with requests from sites that it need not trust. It takes no new code.
   `faults.directory_feed.a_node_that_makes_its_own_editions_is_not_swayed_by_a_site_of_requests` shows it, and passes on the last release too.
-- **Fix.** A node follows [several maintainers](../several-maintainers.md), and lists what most of them do. One that names a single maintainer still trusts it, as the two worlds above show that it must.
+- **Fix.** A node follows [several maintainers](../several-maintainers.md), and lists what most of them do. One that names a single maintainer still trusts it, as the two worlds above show that it must. A second reader agreed: that is a setting against the manual, and no code can mend it.
 - **Test.** `faults.maintainers.one_hostile_of_three_changes_nothing_and_two_who_agree_do`, and `Majority.OneHostileOrAbsentMaintainerOfThreeChangesNothing`.

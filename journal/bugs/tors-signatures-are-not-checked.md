@@ -1,6 +1,6 @@
 # A `--consensus` file was believed without Tor's signatures
 
-Status: fixed
+Status: open
 
 - **Known** from the project's own records.
 - **Harm.** An edited file was taken with status 0. In `fetch` it could drop honest routers or change flags and weights. In `directory` it could move any relay, and unlist a tenth of them each hour.
@@ -11,3 +11,8 @@ Status: fixed
   A forger gains nothing by that on the Internet. `fetch` takes a router only at an address that was timed, and `directory` refuses such a file once any relay has a public address.
 - **Left.** It has read both flavours as real authorities signed them in a private network, but no consensus of the public one. The program needs an update, or the variable, once five authorities have changed. Nobody signs an Onionoo document.
 - **Tests.** `faults.choice.a_consensus_is_believed_only_as_most_authorities_signed_it`, `faults.directory_feed.a_forged_consensus_moves_no_relay`, `faults.directory_feed.only_a_consensus_with_no_public_address_goes_unchecked`, `DraftFromTor.TakesAPrivateNetworksWordForNoRelayOnTheInternet`.
+
+## Open again
+
+`directory --onionoo` still believes an edited document, and moves a relay by it. `faults.directory_feed.a_forged_onionoo_document_moves_no_relay` is the expected failure. The only mend is to drop that source, which maintainers without a Tor use.
+The check of a consensus has still never met one of the public network, since none was at hand. If it is wrong there, it refuses the file.

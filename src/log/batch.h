@@ -2,7 +2,7 @@
 //
 // A sum cannot see a part of small order in R, which `verify` refuses. Only a key's holder can make such a signature.
 // But were it valid in a batch and not alone, that holder could split nodes by how they group what they get. So from
-// version 5 on a report's signature is valid by the equation here, also alone, as in ZIP 215.
+// version 5 on a report's signature is valid by the equation here, also alone.
 #pragma once
 
 #include "base/signing.h"

@@ -22,12 +22,14 @@ set_tests_properties(faults.tor.each_hop_keeps_to_its_list_and_a_refusal_carries
                      faults.tor.no_list_outlives_its_verdict_whatever_befalls_its_follower_or_its_file
                      faults.tor.no_stream_and_no_controller_takes_tor_to_an_unlisted_exit
                      faults.tor.a_closed_exit_hop_leaves_onion_services_and_the_users_exclusions_alone
-                     faults.tor.exits_stay_closed_after_a_stop_though_a_controller_sets_its_own_exclusion
                      faults.tor.a_follower_counts_and_draws_only_what_its_tor_would_use
                      faults.tor.a_follower_gets_through_its_tor_whatever_the_socks_port_demands
                      faults.tor.a_fragment_closes_exits_whatever_becomes_of_its_exclusion_and_an_onion_service_starts
                      faults.tor.a_circuit_ends_when_its_third_hop_of_four_leaves_the_middle_list
                      faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list PROPERTIES PROCESSORS 3 COST 100)
+# It watches for five minutes, in which its Tors are all but idle. So it starts first, and holds fewer cores.
+set_tests_properties(faults.tor.exits_stay_closed_after_a_stop_though_a_controller_sets_its_own_exclusion
+                     PROPERTIES PROCESSORS 2 COST 1000 TIMEOUT 900)
 # Its three nodes sign and deal for 72 seats.
 set_tests_properties(faults.addresses.nodes_with_more_addresses_than_one_source_may_have_links PROPERTIES PROCESSORS 3)
 # Its 172 relays must complete every epoch, and a node that is short of CPU reports nothing.

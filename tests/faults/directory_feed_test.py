@@ -14,6 +14,7 @@ import time
 import unittest
 from unittest import mock
 
+from known_bugs import known_bug, promise
 from network import LOCAL_PORT, PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until
 from tor_documents import Router, authorities, consensus, onionoo, signed, strangers, trust_authorities
 
@@ -381,6 +382,14 @@ class DirectoryFeedTest(NetworkTest):
         done = self.publish("--force", text=consensus(self.routers).replace(self.routers[0].ipv4, "198.18.0.1"))
         self.assertEqual((done.returncode, self.published.read_text()), (1, edition))
         self.assertIn("forged", done.stderr)
+
+    @known_bug("tors-signatures-are-not-checked")
+    def test_a_forged_onionoo_document_moves_no_relay(self):
+        self.tor_relay()
+        self.make_genesis()
+        self.assertEqual(self.publish(kind=onionoo).returncode, 0)
+        self.publish(kind=onionoo, text=onionoo(self.routers).replace(self.routers[0].ipv4, "198.18.0.1"))
+        promise("198.18.0.1" not in self.published.read_text(), "the relay was moved")
 
     def test_no_source_that_has_expired_is_signed_as_new(self):
         self.tor_relay()

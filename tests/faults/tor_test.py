@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import itertools
 import os
 import re
 import shutil
@@ -9,12 +10,13 @@ import signal
 import socket
 import struct
 import subprocess
+import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from known_bugs import promise
+from known_bugs import known_bug, promise
 from mirrors import DAY_S, MirrorsTest
 from network import PROGRAM, attempt, need, run, until
 from private_tor import AUTHORITIES, EVEN_BANDWIDTHS, OR_PORT, PrivateTor, TorClient
@@ -252,8 +254,13 @@ class TorTest(MirrorsTest):
             follower.wait()
             self.assertTrue(excludes_every_exit(tor))
             self.assertIn("250 OK\n250 OK", tor.ask(f"SETCONF ExcludeExitNodes={'A' * 40}"))
-            for user, host in enumerate(("127.0.0.1", "pinned.example", self.addresses[1])):
-                self.assertFalse(tor.reaches(host, port, str(user), 5), f"{name} reached {host} with no list")
+            hosts = itertools.cycle(enumerate(("127.0.0.1", "pinned.example", self.addresses[1])))
+
+            def leaks():
+                user, host = next(hosts)
+                return tor.reaches(host, port, str(user)) and host
+
+            self.assertFalse(until(leaks, 300), f"{name} reached this with no list")
 
         side_by_side(stop_and_try, tors)
         tor, _ = tors["pinned"]
@@ -264,6 +271,45 @@ class TorTest(MirrorsTest):
         self.assertEqual(self.await_list(tor), set(self.network.address_of))
         self.assertEqual(tor.option("ExcludeNodes"), "B" * 40)
         tor.reach("pinned.example", port, "")
+
+    @known_bug("a-controller-can-undo-both-closings")
+    def test_exits_stay_closed_after_a_stop_though_a_controller_replaces_two_options(self):
+        self.start_network(1)
+        tor, follower = self.followed_tor("exits")
+        tor.reach("127.0.0.1", self.port, "")
+        follower.terminate()
+        follower.wait()
+        self.assertIn("250 OK\n250 OK", tor.ask(f"SETCONF ExcludeExitNodes={'A' * 40} ExcludeNodes={'A' * 40}"))
+        promise(not until(lambda: tor.try_to_reach("127.0.0.1", self.port, ""), 300), "a stream left with no list")
+
+    @known_bug("a-broken-tunnel-keeps-tors-list")
+    def test_no_list_outlives_its_verdict_behind_a_tunnel_that_breaks(self):
+        self.start_network(1)
+        tunnel = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        follower = self.follow("exits", f"127.0.0.1:{tunnel.getsockname()[1]}")
+        need((self.folder / "exits.conf").exists, "the fragment")
+        tor = self.network.client("exits", f"%include {self.folder}/exits.conf\n")
+        need(lambda: tor.ask("GETINFO version"), "Tor")
+
+        def pass_on(source, sink):
+            """Like a line that has broken, it tells neither end that the other has gone."""
+            with contextlib.suppress(OSError):
+                while data := source.recv(1 << 16):
+                    sink.sendall(data)
+
+        def serve():
+            while True:
+                near = self.enterContext(tunnel.accept()[0])
+                far = self.enterContext(socket.create_connection(("127.0.0.1", tor.socks_port + 1)))
+                for ends in ((near, far), (far, near)):
+                    threading.Thread(target=pass_on, args=ends, daemon=True).start()
+
+        threading.Thread(target=serve, daemon=True).start()
+        self.await_list(tor)
+        follower.kill()
+        self.set_clock(DAY_S)
+        is_closed = until(lambda: tor.process.poll() is not None or CLOSED in tor.option("ExitNodes"), 10)
+        promise(is_closed, "Tor keeps the list")
 
     def test_an_accept_that_comes_with_a_reload_closes_the_hop(self):
         self.start_network(1)
@@ -357,24 +403,33 @@ class TorTest(MirrorsTest):
         through_tor = ["--proxy", f"socks5h://127.0.0.1:{tor.socks_port}"]
         need(lambda: self.audit(*self.command("--from", self.honest, *through_tor)).returncode == 0, "a single run")
 
-    def test_a_tor_with_safesocks_takes_a_stream_to_either_kind_of_address(self):
+    def safesocks_tor(self):
         self.start_network(1)
         tor = self.network.client("safe", "SafeSocks 1\n__LeaveStreamsUnattached 1\n")  # So it needs no exit.
         need(lambda: tor.ask("GETINFO version"), "Tor")
+        return tor
 
-        def holds(address):
+    def takes(self, tor, scheme, address):
+        def holds():
             return address.strip("[]") in tor.ask("GETINFO stream-status")
 
-        def takes(address):
-            words = self.command("--from", f"http://{address}", "--proxy", f"socks5h://127.0.0.1:{tor.socks_port}")
-            with subprocess.Popen([PROGRAM, *words], env=self.environment) as fetch:
-                until(lambda: fetch.poll() is not None or holds(address), 60)
-                was_held = holds(address)
-                fetch.kill()
-                return was_held
+        words = self.command("--from", f"{scheme}://{address}", "--proxy", f"socks5h://127.0.0.1:{tor.socks_port}")
+        with subprocess.Popen([PROGRAM, *words], env=self.environment) as fetch:
+            until(lambda: fetch.poll() is not None or holds(), 60)
+            was_held = holds()
+            fetch.kill()
+            return was_held
 
-        self.assertTrue(takes("192.0.2.9"))
-        promise(takes("[2001:db8::9]"), "Tor refused the mirror's IPv6 address")
+    def test_a_tor_with_safesocks_takes_a_stream_to_either_kind_of_address(self):
+        tor = self.safesocks_tor()
+        self.assertTrue(self.takes(tor, "http", "192.0.2.9"))
+        promise(self.takes(tor, "http", "[2001:db8::9]"), "Tor refused the mirror's IPv6 address")
+
+    @known_bug("safesocks-refuses-https-at-an-ipv6-address")
+    def test_a_tor_with_safesocks_takes_https_to_either_kind_of_address(self):
+        tor = self.safesocks_tor()
+        self.assertTrue(self.takes(tor, "https", "192.0.2.9"))
+        promise(self.takes(tor, "https", "[2001:db8::9]"), "Tor refused the mirror's IPv6 address")
 
     def test_two_followers_share_a_tor_through_its_reloads(self):
         self.start_network()

@@ -384,6 +384,21 @@ TEST(Cutoff, ClocksThatAreAllFastFromMidEpochUntilItsSealPutOffNoVerdict) {
   }
 }
 
+// Those that accept no links hear each other only through the rest.
+TEST(Cutoff, SlowClocksThatArePutRightLeaveTheNextHourWholeThoughFewMembersLink) {
+  for (const std::uint32_t closed : {2, 3}) {
+    for (const Seconds lag : {Seconds{3300}, Seconds{3570}, Seconds{7200}}) {
+      Scene scene({.closed_nodes = closed, .epoch_length = std::chrono::hours{1}});
+      for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, -lag, kUntilHealed);
+      ASSERT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() == Epoch{2}; }, Seconds{15000}));
+      scene.simulation.run_for(Seconds{20});
+      scene.faults.heal();
+      scene.run_epochs(2);
+      EXPECT_EQ(scene.record({3}).block->header.reports, 4) << closed << " closed, " << lag.count() << " s";
+    }
+  }
+}
+
 // As when every operator installs a release in the same hour, on a machine that has long been up.
 TEST(Cutoff, ClocksThatAllStepForwardAroundARestartCostNoEpoch) {
   for (const bool steps_first : {false, true}) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "tests/probe/exchange.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace asker_test {
@@ -272,8 +273,7 @@ RC_GTEST_PROP(Asker, PausesNeverMakeAnAnsweringPartnerSilentOrSlow, ()) {
 }
 
 // The partners ask at the same pace, so the line carries an answer of this node's for each of its questions.
-TEST(ShortWindow, LeavesALargeNodesLineFreeForSomeOfEachPairsTurns) {
-  constexpr Microseconds kForTwoPackets{139};  // At 12 Mbit/s, with their frames.
+bool times_a_large_nodes_pairs_well(Microseconds for_two_packets) {
   constexpr Milliseconds kLongestQueue{50};
   const auto hosted = relays_from(0, 120);
   const auto partners = relays_from(1000, 86);
@@ -283,7 +283,7 @@ TEST(ShortWindow, LeavesALargeNodesLineFreeForSomeOfEachPairsTurns) {
   exchange.round_trip = [&](const Probe&) -> std::optional<Nanoseconds> {
     const Nanoseconds queued = std::max(free_at, exchange.now) - exchange.now;
     if (queued > kLongestQueue) return std::nullopt;
-    free_at = exchange.now + queued + kForTwoPackets;
+    free_at = exchange.now + queued + for_two_packets;
     return Milliseconds{30} + queued;
   };
   exchange.run();
@@ -293,8 +293,15 @@ TEST(ShortWindow, LeavesALargeNodesLineFreeForSomeOfEachPairsTurns) {
       return time.answered() && time.units <= RoundTrip::of(Milliseconds{31}).units;
     });
   }
-  EXPECT_LE(exchange.count(kSilent), 1);
-  EXPECT_GE(close, 120 * 86 * 95 / 100);
+  return exchange.count(kSilent) <= 1 && close >= 120 * 86 * 95 / 100;
+}
+
+TEST(ShortWindow, LeavesALargeNodesLineFreeForSomeOfEachPairsTurns) {
+  EXPECT_TRUE(times_a_large_nodes_pairs_well(Microseconds{139}));  // At 12 Mbit/s, with their frames.
+}
+
+TEST(ShortWindow, LeavesALineOfHalfThatFreeToo) {
+  KNOWN_BUG("short-epochs-fill-a-large-nodes-line", times_a_large_nodes_pairs_well(Microseconds{278}));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/log/chain.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace view_timer_test {
@@ -92,6 +93,14 @@ TEST_F(ViewTimerTest, AQuickViewThatIsNotGivenUpShowsThatASlowRoundIsOver) {
   EXPECT_FALSE(timer.has_run_out(view));
   end_view_after(outbox.timeouts.hedge);
   EXPECT_EQ(time_to_give_up(), outbox.timeouts.view_timeout(view));
+}
+
+TEST_F(ViewTimerTest, APauseOfHalfAMinuteDoesNotLengthenTheNextView) {
+  time_to_give_up();
+  end_view_after(Seconds{29});
+  const Milliseconds waited = time_to_give_up();
+  EXPECT_LE(waited, Seconds{100});
+  KNOWN_BUG("a-pause-lengthens-views-after-a-quick-one", waited == outbox.timeouts.view_timeout(view));
 }
 
 TEST_F(ViewTimerTest, AnOutageLengthensNoViewAndADiskNoneBeyond100Seconds) {

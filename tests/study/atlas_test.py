@@ -11,6 +11,9 @@ import tempfile
 import unittest
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).parents[1] / "faults"))
+from known_bugs import known_bug, promise
+
 PROGRAM = sys.argv.pop(1)
 TOWNS = [("DE", 50.1, 8.7), ("NL", 52.2, 5.2), ("FR", 48.9, 2.3), ("GB", 51.6, -0.5), ("ES", 40.4, -3.7)]
 TOWNS += [("PL", 52.2, 21.0), ("IT", 45.4, 9.2), ("US", 39.0, -77.5), ("US", 41.8, -88.2), ("BR", -23.3, -46.8)]
@@ -233,6 +236,10 @@ class Atlas(unittest.TestCase):
             roster=b"id,country,lat,lon\na.example,DE,50.1,8.7\n",
         )
         return row["status"]
+
+    @known_bug("atlas-data-was-misread")
+    def test_probes_that_have_moved_within_their_network_reject_no_true_claim(self):
+        promise(self.status_beside({}, {}) != "rejected", "they were in Frankfurt, and the list has them in Sydney")
 
     def test_a_place_that_atlas_does_not_vouch_for_rejects_no_true_claim(self):
         self.assertEqual(self.status_beside({"tags": ["system-ipv4-works"]}, {}), "rejected")
