@@ -14,7 +14,6 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 - `ThinLines.LoseLittleMoreToWithheldDealingsThanToSilence` would fail on about 2 seeds of 12, so any change of the protocol can tip one of its three.
 - Colluders who jitter their answers may slow a witness's probes, or silence it, in a small network.
 - A node that restarts in the last three minutes, and has missed the end of probing, signs no report and gives no warning.
-- A posted report makes its relay's node say that another node runs its key.
 - A key that the log's SQLite index has lost reads as absent, and not as damage. The history's file has a check for that.
 - `--recover` may fail for good if `stamp/` cannot be listed. An archive passes a verdict over for good after one failed read, and so does a rebuild of the history.
 - A partner answers 128 questions an epoch, so a third start within the hour may get no answers. A restart also forgets which nonces were answered.

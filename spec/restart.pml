@@ -10,6 +10,9 @@
                60% of the last one's. A key that is in both electorates has one signature, which takes both tickets.
      excuse    A state may excuse some of the keys that are away. The next gate may take their pledges as given, and then counts
                no other that is away. They endorse there only once those that are not away would be 60% with those others.
+     word      An operator may make a new store the voice of its keys, in its head's state and the last. That takes three
+               facts: the old store has stopped for good, it did so before the open epoch closed, and it has neither
+               endorsed nor followed a record since the last sealed epoch opened.
 
    Safety. Take a valid record, and an epoch that is past base + 1 and before its first. The endorsers and that epoch's
    pledgers would share an honest store. Had it pledged first, its head was past the base. Had it endorsed first, its floor
@@ -82,6 +85,9 @@
 #elif defined(THE_EXCUSED_RETURN)  /* As 21% die. */
 #define LIVING (A | C)
 #define SILENT false
+#elif defined(A_LOSES_ITS_DISK)
+#define LIVING (A | B | C)
+#define SILENT true
 #elif defined(COLLUDERS_FALL_SILENT) || defined(COMMITTEE_IS_WHOLE)
 #define LIVING (A | B)
 #define SILENT true
@@ -89,7 +95,7 @@
 
 /* Stores 0 to 2 are those of A, B and C. Store 3 has A's keys and remembers nothing: it is a new disk, a backup or a second
    machine. Store 0 may run on beside it. */
-#if TAKEOVERS + REKEYS > 0
+#if TAKEOVERS + REKEYS > 0 || defined(WORD)
 #define STORES 4
 #else
 #define STORES 3
@@ -128,21 +134,31 @@ byte head[4], floor[4];  /* As synced. A crash leaves a store just these. */
 byte blocks, records, takeovers, rekeys, excusals, changes;
 byte client;             /* The block whose verdict it holds. */
 bit colluders_are_silent, is_over;
+bit has_word;            /* Store 3 then speaks wherever store 0 did, which is more than a node takes. */
+byte old_base;           /* Of the last record that store 0 endorsed. Only its operator knows. */
 
 /* What the assertions name. */
 hidden byte forked, lost, stalled, unasked, misled, stranded, witnessed;
 hidden byte i, j, top, line_end, listed;
 hidden int line;
 
-#define IS_VOICE(s, x) (KEY(s) != A || entry[x].copy_has_ticket == ((s) == 3))
-#ifdef DEPARTED_HAVE_NO_SAY
+#define BY_WORD(s) (has_word && (s) == 3)
+#ifdef WORD_WHILE_THE_OLD_RUNS
+#define IS_GONE(s) false
+#else
+#define IS_GONE(s) (has_word && (s) == 0)
+#endif
+#define IS_VOICE(s, x) (KEY(s) != A || entry[x].copy_has_ticket == ((s) == 3) || BY_WORD(s))
+#if defined(WORD_FOR_ONE_STATE)
+#define WAS_VOICE(s, x) (KEY(s) != A || entry[x].copy_had_ticket == ((s) == 3))
+#elif defined(DEPARTED_HAVE_NO_SAY)
 #define WAS_VOICE(s, x) (KEY(s) != A || entry[x].copy_had_ticket == ((s) == 3) && !entry[x].key_is_new)
 #elif defined(DEPARTED_NEED_NO_TICKET)
 #define WAS_VOICE(s, x) (KEY(s) != A || entry[x].copy_had_ticket == ((s) == 3) || entry[x].key_is_new)
 #else
-#define WAS_VOICE(s, x) (KEY(s) != A || entry[x].copy_had_ticket == ((s) == 3))
+#define WAS_VOICE(s, x) (KEY(s) != A || entry[x].copy_had_ticket == ((s) == 3) || BY_WORD(s))
 #endif
-#define MAY_ADOPT(s, x) (entry[x].kind != NONE && x >= head[s])
+#define MAY_ADOPT(s, x) (entry[x].kind != NONE && x >= head[s] && !IS_GONE(s))
 
 #if defined(ANY_STORE_PLEDGES)
 #define IS_PLEDGER(s, x) true
@@ -377,6 +393,9 @@ inline endorse(s, r) {
   assert(!unasked);
 #endif
   head[s] = record[r].base;
+#ifdef WORD
+  old_base = (s == 0 -> record[r].base : old_base);
+#endif
 #ifndef ENDORSE_BEFORE_SYNC  /* The store then crashes. */
   floor[s] = record[r].first;
 #endif
@@ -403,6 +422,36 @@ inline propose(x, e) {
   record[records].first = e;
   record[records].lists = entry[x].attempt;
   records++
+}
+
+/* Store 0 stops here, and store 3 gets the word in the epoch after `x`, if the facts allow it. */
+hidden byte opening, is_true;
+inline give_word(x) {
+  opening = x;  /* The entry that opened the last sealed epoch. */
+  do
+  :: entry[opening].kind == RECORD -> opening = entry[opening].parent
+  :: else -> break
+  od;
+#ifndef WORD_FORGETS_THE_LAST_EPOCH
+  opening = entry[opening].parent;
+#endif
+  find_line(head[0]);
+  is_true = true;
+#ifndef WORD_AFTER_THE_CLOSE
+  is_true = !(IS_IN_LINE(x + 1) && entry[x + 1].kind == BLOCK);
+#endif
+#ifndef WORD_OF_AN_ENDORSER
+  is_true = is_true && (floor[0] == 0 || old_base < opening);
+#endif
+#ifndef WORD_OF_A_FOLLOWER
+  for (i : 1 .. ROOM - 1) {
+    is_true = is_true && !(IS_IN_LINE(i) && entry[i].kind == RECORD && entry[i].parent >= opening)
+  }
+#endif
+  if
+  :: is_true -> has_word = true; head[3] = x; old_base = 0
+  :: else
+  fi
 }
 
 /* A client checks entries forward from the one before its verdict, since that verdict may be an orphan's. */
@@ -465,6 +514,9 @@ inline calm() {
 /* From any state in which nobody has endorsed: the LIVING pledge, and the log goes on with no command. */
 inline carry_on() {
   colluders_are_silent = SILENT;
+#ifdef A_LOSES_ITS_DISK
+  give_word(blocks);
+#endif
   for (store : 0 .. STORES - 1) {
     if
     :: IS_LIVING(store) && MAY_PLEDGE(store, blocks) -> pledge(store, blocks)
@@ -520,6 +572,9 @@ end:
   :: d_step { MAY_DECIDE(X) && blocks < BLOCKS && rekeys < REKEYS -> decide(X, REKEY) }
   :: d_step { MAY_DECIDE(X) && blocks < BLOCKS && excusals < EXCUSALS -> decide(X, EXCUSAL) }
   :: d_step { MAY_DECIDE(X) && blocks < BLOCKS && changes < CHANGES -> decide(X, CHANGE) }
+#ifdef WORD
+  :: d_step { !has_word && MAY_ADOPT(3, X) -> give_word(X) }
+#endif
 #ifdef LIVING
   :: d_step { entry[X].kind == BLOCK && X != client -> offer_to_client(X) }
 #endif
@@ -534,7 +589,7 @@ end:
 #ifdef CLIENT_COUNTS_NO_ENDORSEMENTS
   :: d_step { records > 0 -> misled = !IS_QUORUM(record[0].endorsers, record[0].base); assert(!misled) }
 #endif
-#if defined(COMMITTEE_IS_WHOLE)
+#if defined(COMMITTEE_IS_WHOLE) || defined(A_LOSES_ITS_DISK)
   :: d_step { records == 0 -> carry_on(); is_over = true }
 #elif defined(LIVING)
   :: d_step { calm(); is_over = true }

@@ -101,6 +101,21 @@ void Checker::on_revival(const Machine& machine) {
   }
 }
 
+// Nothing is excused, so a false word shows as an equivocation.
+void Checker::on_inheritance(const Machine& machine) {
+  TicketsOfAHost& tickets = tickets_[machine.host];
+  tickets.drawn.merge(tickets_on_the_disk(machine));
+  const Epoch open = machine.head().epoch;
+  for (const Epoch epoch : {Gaps::of(machine.disk).back_from(open, 1), open}) {
+    for (const auto& [key, ticket] : named_tickets(reference_[epoch].context->state, machine.keys())) {
+      tickets.drawn.insert(ticket);
+      if (ticket != kBlankTicket) continue;
+      tickets.has_lost_the_blank = false;
+      tickets.had_the_blank[key] = true;
+    }
+  }
+}
+
 void Checker::on_clone(const Machine& original, const Machine& clone) {
   tickets_[clone.host] = tickets_[original.host];
   for (auto& [epoch, signatures] : epochs_) {

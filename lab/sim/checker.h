@@ -26,7 +26,8 @@ class Checker {
   void on_recovery(const Machine& machine);  // Its keys have lost their tickets.
   void on_doubt(const Machine& machine);     // Likewise, until it is vouched for. Before its store is prepared.
   void on_move(const PublicKey& key, const Machine& giver, const Machine& taker);  // Likewise, on the taker.
-  void on_revival(const Machine& machine);                       // It has the tickets back that were only in doubt.
+  void on_revival(const Machine& machine);      // It has the tickets back that were only in doubt.
+  void on_inheritance(const Machine& machine);  // Its operator has vouched for the loss of its earlier disks.
   void on_clone(const Machine& original, const Machine& clone);  // Both count against f, as after a rollback.
   void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
 

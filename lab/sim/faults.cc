@@ -127,6 +127,16 @@ void Faults::vouch_for(Machine& machine) {
   machine.start();
 }
 
+void Faults::vouch_for_the_loss(Machine& machine) {
+  simulation_.disturb({});
+  machine.kill();
+  timeline_.note("node {} inherits its tickets", machine.host);
+  machine.disk.commit(inherit_tickets(*machine.installation.network, machine.disk, machine.keys(), machine.head().epoch,
+                                      kBeginning + timeline_.now()));
+  simulation_.checker.on_inheritance(machine);
+  machine.start();
+}
+
 void Faults::take_in(Machine& old_node, std::size_t index, Machine& taker, Time old_node_is_down_for) {
   std::vector<HostedRelay>& old_relays = old_node.installation.settings.relays;
   kill(old_node, old_node_is_down_for);

@@ -23,6 +23,7 @@ class Faults {
   void cut_all_power(Time duration);
   void lose_disk(Machine& machine, Loss loss, const Disk& backup);
   void vouch_for(Machine& machine);
+  void vouch_for_the_loss(Machine& machine);  // As --lost-before-close, in the epoch that its disk has open.
   void take_in(Machine& old_node, std::size_t index, Machine& taker, Time old_node_is_down_for);  // By the manual.
 
   // Each colluding node gets a twin on every other side.

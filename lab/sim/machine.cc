@@ -20,10 +20,14 @@ Machine::Machine(Host its_host, Installation its_installation, Timeline& timelin
       fabric_(fabric),
       surroundings_(surroundings) {}
 
-void Machine::prepare(Origin origin) {
+std::set<PublicKey> Machine::keys() const {
   std::set<PublicKey> keys;
   for (const HostedRelay& relay : installation.settings.relays) keys.insert(relay.key.public_key());
-  disk.commit(prepare_store(*installation.network, disk, origin, draw_digest(timeline_.dice), keys));
+  return keys;
+}
+
+void Machine::prepare(Origin origin) {
+  disk.commit(prepare_store(*installation.network, disk, origin, draw_digest(timeline_.dice), keys()));
 }
 
 void Machine::start() {

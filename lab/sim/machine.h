@@ -64,6 +64,7 @@ class Machine {
   bool is_up() const { return protocol_ != nullptr; }
   bool is_running() const { return is_up() && !paused_; }
   bool is_honest() const { return !installation.colludes; }
+  std::set<PublicKey> keys() const;
   bool hosts(const PublicKey& key) const;
   bool holds_back(const PublicKey& key) const;  // By its disk: it hosts the key, and may not vote for it.
   bool holds_any_back() const;

@@ -108,21 +108,21 @@ BUGS = [
     Bug("quorum-one-too-small", "roster/committee.h", "(seats + most_faulty()) / 2 + 1", "(seats + most_faulty()) / 2"),
 ]
 
-HELD, GUARD, NODE = "protocol/epoch/held_tickets.cc", "protocol/epoch/ticket_guard.cc", "protocol/protocol.cc"
+HELD, GUARD, NODE = "protocol/common/signing_rights.cc", "protocol/epoch/ticket_guard.cc", "protocol/protocol.cc"
 # Those of spec/tickets.pml that the code can have, and some that few seeds meet. tests/lab_sim must catch them.
 BUGS_FOR_SCENARIOS = [
     Bug("no-ticket-needed", GUARD, "? free_ : held_back_", "|| true ? free_ : held_back_"),
     Bug(
         "any-new-store-is-a-founder",
-        NODE,
-        "if (head.quarantine) return erase",
-        "if (head.quarantine && head.hosted) return erase",
+        HELD,
+        "if (head_.quarantine) return erase",
+        "if (head_.quarantine && !is_first_start) return erase",
     ),
     Bug("draws-repeat", GUARD, "local_.fresh_entropy().", 'hash_of("repeated", key, context_.epoch()).'),
-    Bug("no-stamp", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = false;"),
-    Bug("stamp-erases", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = true;"),
-    Bug("recover-keeps-tickets", NODE, "return erase_tickets(local_, outbox_);", "head.quarantine.reset();"),
-    Bug("own-signature-erases-nothing", GUARD, "erase_tickets(local_, outbox_);", ""),
+    Bug("no-stamp", HELD, "held.is_suspended = origin == Origin::kDoubted;", "held.is_suspended = false;"),
+    Bug("stamp-erases", HELD, "held.is_suspended = origin == Origin::kDoubted;", "held.is_suspended = true;"),
+    Bug("recover-keeps-tickets", HELD, "return erase(outbox);", "head_.quarantine.reset();"),
+    Bug("own-signature-erases-nothing", GUARD, "local_.rights.erase(outbox_);", ""),
     Bug("no-renewal", GUARD, "return usual_if(turn_ >= Turn::kRenewals);", "return std::nullopt;"),
     Bug(
         "incoming-seats-do-not-draw",
@@ -137,7 +137,7 @@ BUGS_FOR_SCENARIOS = [
     Bug("no-replacement", GUARD, "std::optional(TicketRank::kReplacement)", "std::optional(TicketRank::kUsual)"),
     Bug("no-reclaim", GUARD, "return TicketRank::kReclaim;", ";"),
     Bug("leader-may-drop-reclaims", GUARD, "demanded_reclaims_ = reclaims;", ";"),
-    Bug("twin-is-ignored", GUARD, "suspend_tickets(local_, outbox_, keys);", ""),
+    Bug("twin-is-ignored", GUARD, "local_.rights.suspend(outbox_, keys);", ""),
     Bug(
         "any-key-is-a-twin",
         "protocol/peers/roll_call.cc",
@@ -154,7 +154,7 @@ BUGS_FOR_SCENARIOS = [
         "new-ticket-replaces-old",
         HELD,
         "if (drawn.empty()) return;",
-        "if (drawn.empty()) return; local.tickets.clear();",
+        "if (drawn.empty()) return; tickets_.clear();",
     ),
     Bug("any-epochs-far-close", "protocol/epoch/cutoff.cc", "(theirs.epoch == epoch && theirs.close", "(theirs.close"),
     Bug("blocks-pile-up", "protocol/epoch/voter.cc", "    drop_old_blocks();", ""),
@@ -163,10 +163,13 @@ BUGS_FOR_SCENARIOS = [
     Bug(
         "enrolment-has-no-ticket",
         "protocol/epoch/roster_changes.cc",
-        "hold_tickets(local_, outbox_, first_tickets);",
+        "local_.rights.hold(outbox_, first_tickets);",
         "",
     ),
-    Bug("unknown-key-is-trusted", NODE, "head.hosted ? local_.may_vote_for(key) :", "head.hosted ? true :"),
+    Bug("unknown-key-is-trusted", HELD, "head_.hosted ? may_vote_for(key) :", "head_.hosted ? true :"),
+    Bug("heir-draws-as-usual", GUARD, "local_.rights.has_just_inherited()", "false"),
+    Bug("word-for-one-state", HELD, "lately_named_.push_back({before, key, ticket});", ""),
+    Bug("posted-report-is-a-sign", GUARD, " && dates_its_store(context_, *report)", ""),
 ]
 
 PROMISES = "protocol/epoch/promises.cc"
@@ -204,7 +207,7 @@ def build_with(bug: Bug, target: str, work: Path, jobs: int) -> None:
 
 def first_failed_scenario(bug: Bug, work: Path, jobs: int) -> str | None:
     build_with(bug, "lab_sim_test", work, jobs)
-    scenarios = "*Tickets.*:*TakeIn*:Cutoff.*:Addresses.*:*PileUp*"
+    scenarios = "*Tickets.*:LostDisks.*:OutsideProbers.*:*TakeIn*:Cutoff.*:Addresses.*:*PileUp*"
     command = [str(work / "build/tests/lab_sim_test"), f"--gtest_filter={scenarios}", "--gtest_fail_fast"]
     failed = re.search(r"FAILED  \] (\S+)", subprocess.run(command, capture_output=True, text=True, check=False).stdout)
     return failed[1] if failed else None

@@ -50,7 +50,7 @@ std::string keys_run_elsewhere(const NodeView& view) {
   return fmt::format(
       "another node runs the key of {}, and last signed with it in epoch {}. Only one of the two can vote, so stop "
       "for good the one that was replaced. This clears after two whole epochs with no such signature, also if the "
-      "cause was a disk that was rolled back",
+      "cause was a disk that was rolled back, or reports that another program posted",
       short_list(ids), last.value);
 }
 

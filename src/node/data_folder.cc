@@ -120,11 +120,15 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   throw Error("{}. {}", cause.what(), kRecoveryIsStillOwed);
 }
 
-std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network& network,
-                                        std::optional<Origin> origin) {
+std::set<PublicKey> public_keys_of(const NodeConfig& config) {
   std::set<PublicKey> keys;
   for (const RelayConfig& relay : config.relays) keys.insert(read_key_file(relay.key_file).public_key());
-  return open_data_folder(config.data, network, origin, keys);
+  return keys;
+}
+
+std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network& network,
+                                        std::optional<Origin> origin) {
+  return open_data_folder(config.data, network, origin, public_keys_of(config));
 }
 
 }  // namespace driftway

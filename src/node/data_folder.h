@@ -27,6 +27,8 @@ void refuse_retired_folder(const std::filesystem::path& folder, const Network& n
 // Keeps any store in `folder` from voting, until a start has committed its recovery or a doubt.
 void note_recovery(const std::filesystem::path& folder);
 
+std::set<PublicKey> public_keys_of(const NodeConfig& config);
+
 // Like open_data_folder above, for a node's settings.
 std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network& network, std::optional<Origin> origin);
 

@@ -1,7 +1,7 @@
 #include "protocol/protocol.h"
 
+#include "files/utc_time.h"
 #include "protocol/common/open_context.h"
-#include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/table_flood.h"
 #include "protocol/revival.h"
 #include "protocol/sync/catch_up.h"
@@ -82,7 +82,6 @@ class Node final : public Protocol {
   void handle(const Endorse& asked) { outbox_.effects.admission = open_->endorse(asked.record); }
   void handle(const FoundRotten& found) { mending_.on_rot(found.key); }
 
-  void take_up_tickets();
   void start();
   void enter(std::shared_ptr<const Context> context);
   void advance();
@@ -144,36 +143,13 @@ void Node::handle(const Submitted& submitted) {
   outbox_.effects.admission = std::move(admission);
 }
 
-void Node::take_up_tickets() {
-  Head& head = local_.head;
-  if (context_->is_retired()) {
-    // Another store may have drawn the blank tickets in the epochs that this one will skip. Nothing is written before
-    // that skip, so that release 0.4.0 can still take the store.
-    head.hosted.emplace();
-    return head.quarantine.reset();
-  }
-  if (head.quarantine) return erase_tickets(local_, outbox_);
-  const bool is_first_start = !local_.archive.get({Table::kTickets});
-  if (is_first_start) {
-    // Only a founder can have a seat before a block could give its key a ticket.
-    std::set<PublicKey> keys;
-    for (const HostedRelay& relay : local_.settings.relays) {
-      const PublicKey& key = relay.key.public_key();
-      if (head.hosted ? local_.may_vote_for(key) : context_->relay_with(key).has_value()) keys.insert(key);
-    }
-    head.hosted.emplace(keys.begin(), keys.end());
-  }
-  if (!head.hosted) throw Error("the store is damaged: it holds tickets, and its head names no keys");
-  local_.tickets = load_tickets(local_.archive, head);
-  if (is_first_start) store_tickets(local_, outbox_);
-}
-
 void Node::start() {
-  local_.last_attended = last_attended_epoch(local_.archive, local_.head);
-  local_.lately_named = load_lately_named(local_.archive);
-  take_up_tickets();
+  const Epoch open = local_.head.epoch;
+  const bool has_reports = !read_journal(local_.archive, open).items.held({Kind::kReport}).empty();
+  local_.rights.attend(local_.gaps.back_from(open, has_reports ? 0 : 1));
+  local_.rights.start(outbox_, *context_, local_.settings.relays);
   for (const HostedRelay& relay : local_.settings.relays) {
-    if (!local_.may_vote_for(relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
+    if (!local_.rights.may_vote_for(relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
   }
   enter(context_);
 }
@@ -183,7 +159,7 @@ void Node::enter(std::shared_ptr<const Context> context) {
   local_.key_watch.on_new_epoch(context_->epoch(), *context, Roles(*context, local_.settings));
   context_ = std::move(context);
   hold_to_checkpoint(local_, *context_, outbox_);
-  keep_named_tickets(local_, outbox_, context_->state);
+  local_.rights.enter(outbox_, context_->state);
   peers_.enter(context_);
   retention_.enter(*context_);
   open_.emplace(local_, outbox_, peers_, context_);
@@ -210,8 +186,7 @@ void Node::advance() {
   catch_up_.confirm(*open_);
   if (open_->successor() && outbox_.effects.writes.empty()) enter(open_->successor());
   if (auto destination = catch_up_.skip_if_far_behind(*open_)) {
-    suspend_outdated_tickets(local_, outbox_, *context_, destination->state);
-    if (context_->is_retired()) store_tickets(local_, outbox_);
+    local_.rights.leave(outbox_, *context_, destination->state, nullptr);
     enter(std::move(destination));
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
@@ -221,7 +196,7 @@ void Node::advance() {
   repair();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.
-  const auto lacks_ticket = [this](const auto& seat) { return !local_.may_vote_for(seat.second->public_key()); };
+  const auto lacks_ticket = [this](const auto& seat) { return !local_.rights.may_vote_for(seat.second->public_key()); };
   own.catching_up = outbox_.now.wall >= context_->state.closes_at &&
                     (!local_.caught_up_at || std::ranges::any_of(peers_.overlay().roles().seats, lacks_ticket));
   peers_.advance(own);
@@ -290,23 +265,33 @@ std::vector<Write> prepare_store(const Network& network, const Archive& archive,
     writes.push_back(write_of(Table::kState, {}, state));
     writes.push_back(write_of(Table::kCommittee, {}, keys_of(state.committee)));
   }
-  if (origin == Origin::kNew && keys) {
-    // Any other key is freed by its enrolment.
-    head.hosted.emplace();
-    for (const Relay& founder : network.genesis.founders) {
-      if (keys->contains(founder.entry.key)) head.hosted->push_back(founder.entry.key);
-    }
-    std::ranges::sort(*head.hosted);
+  const Gaps gaps = Gaps::of(archive);
+  for (Write& write : SigningRights(archive, gaps, head).prepare(network.genesis, origin, entropy, keys)) {
+    writes.push_back(std::move(write));
   }
-  const bool holds_blanks =
-      archive.get({Table::kHead}) && head.hosted && !head.quarantine && network.genesis.first_rules() >= kOldestRules;
-  if ((origin == Origin::kDoubted || origin == Origin::kVouched) && (holds_blanks || archive.get({Table::kTickets}))) {
-    writes.push_back(set_tickets_suspended(archive, head, origin == Origin::kDoubted));
-  } else if (origin == Origin::kDoubted || origin == Origin::kRecovered) {
-    head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
-  }
-  writes.push_back(write_of(Table::kHead, {}, head));
   return writes;
+}
+
+std::vector<Write> inherit_tickets(const Network& network, const Archive& archive, const std::set<PublicKey>& keys,
+                                   Epoch stalled, WallTime now) {
+  Head head = load_head(network, archive);
+  const auto open = archive.load_required<State>(Table::kState, head.epoch, "state");
+  if (head.epoch < stalled || open.rules < kOldestRules) {
+    throw Error(
+        "the store is in epoch {}, and has yet to reach epoch {}. Run the node until `status` names "
+        "--lost-before-close, and then stop it and give that flag",
+        head.epoch.value, stalled.value);
+  }
+  if (head.epoch > stalled) {
+    throw Error("the log has gone on from epoch {} to {}: start the node without --lost-before-close", stalled.value,
+                head.epoch.value);
+  }
+  if (now < open.closes_at) {
+    throw Error("epoch {} closes only at {}, so the log has not stalled: start the node without --lost-before-close",
+                stalled.value, utc_text(open.closes_at));
+  }
+  const Gaps gaps = Gaps::of(archive);
+  return SigningRights(archive, gaps, head).inherit(open, keys);
 }
 
 std::unique_ptr<Protocol> make_protocol(const std::shared_ptr<const Network>& network, NodeSettings settings,

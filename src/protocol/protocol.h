@@ -19,19 +19,16 @@ class Protocol {
   virtual NodeView view() const = 0;
 };
 
-enum class Origin : std::uint8_t {
-  kNew,        // These keys have never voted.
-  kRecovered,  // They may have, and the votes are lost.
-  kMoved,      // The store is a whole copy of the last one, and takes its place. Any doubt about that one stays.
-  kDoubted,    // The store may be such a copy, or a backup. It counts as kRecovered, until kVouched follows.
-  kVouched,    // It has every vote that these keys cast under its tickets, whatever doubt it has come under.
-};
-
 // What to commit to an empty store, or to one that was restored or copied.
 // kNew is the operator's word for `keys`, and for no key that is added later. Without them it is for those of the first
 // start.
 std::vector<Write> prepare_store(const Network& network, const Archive& archive, Origin origin, const Digest& entropy,
                                  const std::optional<std::set<PublicKey>>& keys = {});
+
+// What to commit on the operator's word that the earlier stores of `keys` were lost before epoch `stalled` closed
+// (common/signing_rights.h). Throws Error unless that is the store's open epoch, and its close is past.
+std::vector<Write> inherit_tickets(const Network& network, const Archive& archive, const std::set<PublicKey>& keys,
+                                   Epoch stalled, WallTime now);
 
 // `archive` is a prepared store that outlives the node. `entropy` is secret, and fresh at each start. Tickets are drawn
 // from `fresh_entropy`, since a clone of a running process would repeat whatever followed from a seed.

@@ -6,6 +6,15 @@
 
 namespace driftway {
 
+// The operator's word about a store.
+enum class Origin : std::uint8_t {
+  kNew,        // These keys have never voted.
+  kRecovered,  // They may have, and the votes are lost.
+  kMoved,      // The store is a whole copy of the last one, and takes its place. Any doubt about that one stays.
+  kDoubted,    // The store may be such a copy, or a backup. It counts as kRecovered, until kVouched follows.
+  kVouched,    // It has every vote that these keys cast under its tickets, whatever doubt it has come under.
+};
+
 struct HostedRelay {
   SecretKey key;
   Description description;

@@ -1,5 +1,6 @@
 """The log names the one store that may vote for a key, whatever becomes of disks and machines."""
 
+import re
 import shutil
 import signal
 import time
@@ -229,6 +230,42 @@ class TicketsTest(NetworkTest):
         paused = max(node.epoch() for node in nodes)
         promise(not until(lambda: max(node.epoch() for node in nodes) > paused, 10), "seats without tickets sealed")
         promise(len({node.get(f"/v1/epochs/{paused - 1}")["block"] for node in nodes}) == 1, "the log forked")
+
+    def vouch_as_status_says(self, node, *flags):
+        advice = need(lambda: re.search(r"`(--lost-before-close) (\d+)`", node.tool("status").stdout), "the advice")
+        self.assertIn("another node is using", node.tool("node", *advice.groups(), "--prepare-only").stderr)
+        node.stop()
+        for wrong, cause in ((-1, "has gone on"), (1, "yet to reach")):
+            refused = node.tool("node", advice[1], int(advice[2]) + wrong, "--prepare-only")
+            promise(refused.returncode == 1 and cause in refused.stderr, refused.stderr)
+        done = node.tool("node", *flags, *advice.groups(), "--prepare-only")
+        promise(done.returncode == 0 and "on your word" in done.stderr, done.stderr)
+        node.start()
+
+    def lose_disks(self, lost):
+        next_epoch(lost[0])
+        for node in lost:
+            node.stop(signal.SIGKILL)
+            shutil.rmtree(node.data)
+        for node in lost:
+            node.start("--recover")
+
+    def test_the_operators_word_ends_the_pause_for_a_destroyed_disk(self):
+        large, *_ = nodes = self.found((3, 2, 2))
+        self.lose_disks([large])
+        self.vouch_as_status_says(large)
+        promise(goes_on(nodes, 4) and until(lambda: votes(large), 20), "the log did not go on for good")
+
+    def test_the_operators_word_ends_the_wait_for_the_pledges_of_destroyed_disks(self):
+        for _ in range(10):
+            self.machine()
+        nodes = self.launch(0, "--term-epochs", 100, "--seats", 4, epoch_seconds=6)
+        need(lambda: goes_on(nodes, 2), "two epochs")
+        lost = [node for node in nodes if not node.status()["seats"]]
+        self.lose_disks(lost)
+        for node in lost[:2]:
+            self.vouch_as_status_says(node, "--recover")
+        promise(goes_on(nodes, 4), "the log did not go on for good")
 
 
 if __name__ == "__main__":

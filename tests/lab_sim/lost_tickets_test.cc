@@ -11,6 +11,25 @@ namespace {
 
 void empty_disk(Scene& scene, Host host) { scene.faults.lose_disk(scene.node(host), Loss::kEmptied, {}); }
 
+// As an operator would: only on the nodes that ask for it. Returns how many do.
+std::size_t vouch_for_the_lost_disks(Scene& scene, std::size_t most = SIZE_MAX) {
+  std::vector<Machine*> heirs = scene.simulation.honest_machines();
+  const std::string advice = fmt::format("`--lost-before-close {}`", scene.open_epoch().value);
+  std::erase_if(heirs,
+                [&](const Machine* node) { return !node->is_up() || !node->view().waits_because.contains(advice); });
+  for (Machine* node : heirs | std::views::take(std::min(most, heirs.size()))) scene.faults.vouch_for_the_loss(*node);
+  return heirs.size();
+}
+
+// The stalled epoch is sealed in two minutes, no later one needs anybody's word, and every node gets its tickets.
+void expect_the_log_to_go_on(Scene& scene) {
+  const Epoch stalled = scene.open_epoch();
+  ASSERT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() > stalled; }, kTimeToHeal));
+  ASSERT_NO_THROW(scene.run_epochs(5));
+  EXPECT_TRUE(scene.last_sealed().statement->complete);
+  for (const Machine* node : scene.simulation.honest_machines()) EXPECT_FALSE(node->holds_any_back()) << node->host;
+}
+
 // Incoming seats draw 15 s before the close.
 TEST(LostTickets, OfAWholeCommitteeJustBeforeTheHandoverStopNothing) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
@@ -131,7 +150,123 @@ TEST_P(LostDisksWithoutSeats, OfHalfTheRelaysInOneEpochStopNothing) {
   }
 }
 
-// Why that cannot pass. The side with the seats and the new disks sees just what it does there.
+// Two heirs make the 60%, and the others need no word.
+TEST(LostDisks, OfHalfTheRelaysStopTheLogOnlyUntilEnoughOperatorsVouch) {
+  for (const std::size_t heirs : {2, 10}) {
+    Scene scene({.honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24});
+    scene.run_epochs(2);
+    scene.simulation.run_for(Seconds{10});
+    std::vector<Machine*> lost = scene.simulation.honest_machines();
+    std::erase_if(lost, [](const Machine* node) { return !node->view().seats.empty(); });
+    for (const Machine* node : std::span(lost).first(10)) empty_disk(scene, node->host);
+    EXPECT_THROW(scene.run_epochs(1), Paused);
+    EXPECT_EQ(vouch_for_the_lost_disks(scene, heirs), 10);
+    expect_the_log_to_go_on(scene);
+  }
+}
+
+// In epoch 0, in a term's last and in its first. The lost disks may have reported, and renewed their tickets.
+TEST(LostDisks, OfThreeSeatsOfSevenStopTheLogOnlyUntilTheirOperatorsVouch) {
+  for (const int version : {4, 5}) {
+    for (const std::uint32_t epoch : {0, 2, 3}) {
+      for (const int seconds : {-200, -10}) {
+        SCOPED_TRACE(fmt::format("version {}, epoch {}, {} s from the close", version, epoch, seconds));
+        Scene scene(on_version(version, seven_nodes()));
+        scene.run_epochs(epoch);
+        scene.run_to_close(Seconds{seconds});
+        for (const Host host : {0, 1, 2}) empty_disk(scene, host);
+        EXPECT_THROW(scene.run_epochs(1), Paused);
+        EXPECT_EQ(vouch_for_the_lost_disks(scene), 3);
+        expect_the_log_to_go_on(scene);
+      }
+    }
+  }
+}
+
+// The backups are of the open epoch, so their stores get the word without having run, or drawn.
+TEST(LostDisks, ThatHadRenewedTheirTicketsLeaveTheSeatsToTheirHeirs) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{5});
+  const std::array backups{scene.node(0).disk, scene.node(1).disk, scene.node(2).disk};
+  scene.run_to_close(Seconds{-10});
+  for (const Host host : {0, 1, 2}) scene.node(host).lose_power();
+  scene.run_to_close(Seconds{60});
+  for (const Host host : {0, 1, 2}) {
+    scene.faults.lose_disk(scene.node(host), Loss::kRestored, backups.at(host));
+    scene.faults.vouch_for_the_loss(scene.node(host));
+  }
+  expect_the_log_to_go_on(scene);
+}
+
+// The new disks hold this epoch's tickets, and lack the last one's, by which the gate counts.
+TEST(LostDisks, OfTwoEpochsStopTheLogOnlyUntilTheirOperatorsVouch) {
+  Scene scene({.honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24});
+  scene.run_epochs(2);
+  std::vector<Machine*> lost = scene.simulation.honest_machines();
+  std::erase_if(lost, [](const Machine* node) { return !node->view().seats.empty(); });
+  scene.simulation.run_for(Seconds{10});
+  for (const Machine* node : std::span(lost).first(7)) empty_disk(scene, node->host);
+  scene.run_to_close(Seconds{-2});
+  for (Machine* node : std::span(lost).subspan(7, 5)) scene.faults.kill(*node, kUntilHealed);
+  scene.run_epochs(1);
+  scene.run_to_close(kTimeToHeal);
+  ASSERT_EQ(scene.open_epoch(), Epoch{3});
+  EXPECT_EQ(vouch_for_the_lost_disks(scene), 7);
+  scene.simulation.run_for(kTimeToHeal);
+  EXPECT_EQ(scene.open_epoch(), Epoch{4});
+}
+
+TEST(LostDisks, HaveHeirsThatCanRestartTheLog) {
+  Scene scene({.honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  std::vector<Machine*> living = scene.simulation.honest_machines();
+  std::erase_if(living, [&](Machine* node) {
+    if (!node->view().seats.empty()) scene.faults.kill(*node, kUntilHealed);
+    return !node->is_up();
+  });
+  for (const Machine* node : std::span(living).first(10)) empty_disk(scene, node->host);
+  scene.run_to_close(Seconds{200});
+  EXPECT_EQ(vouch_for_the_lost_disks(scene), 10);
+  scene.simulation.run_for(Seconds{30});
+  const RestartRecord record = scene.restarter.propose().value();
+  scene.restarter.publish(record, living);
+  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() > record.first_epoch(); }, kTimeToHeal));
+}
+
+// Those seats have listed. Their heirs hear of that before they sign, which the checker would see.
+TEST(LostDisks, ThatOutlivedTheCloseGetNoAdviceAndGiveUpAFalseWord) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-1});
+  for (const Host host : {4, 5, 6}) scene.node(host).kill();
+  scene.run_to_close(Seconds{30});
+  empty_disk(scene, 0);
+  scene.simulation.run_for(Seconds{120});
+  EXPECT_THAT(scene.node(0).view().waits_because, testing::HasSubstr("its own among them"));
+  ASSERT_EQ(vouch_for_the_lost_disks(scene), 0);
+  scene.faults.vouch_for_the_loss(scene.node(0));
+  scene.simulation.run_for(Seconds{60});
+  EXPECT_TRUE(scene.node(0).holds_any_back());
+}
+
+TEST(LostDisks, AreVouchedForOnlyInTheStalledEpoch) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  const Machine& node = scene.node(0);
+  const WallTime close = scene.state().closes_at;
+  const auto refuses = [](const char* cause) { return testing::ThrowsMessage<Error>(testing::HasSubstr(cause)); };
+  const auto word = [&](Epoch epoch, WallTime now) {
+    return [=, &node] { inherit_tickets(*node.installation.network, node.disk, node.keys(), epoch, now); };
+  };
+  EXPECT_THAT(word({1}, close), refuses("gone on from epoch 1 to 2"));
+  EXPECT_THAT(word({3}, close), refuses("yet to reach epoch 3"));
+  EXPECT_THAT(word({2}, close - Seconds{1}), refuses("has not stalled"));
+  EXPECT_NO_THROW(word({2}, close)());
+}
+
+// Why that takes an operator's word. The side with the seats and the new disks sees just what it does there.
 TEST(LostTickets, OfHalfTheRelaysMayStillRestartTheLogElsewhereWithTheColluders) {
   Scene scene({.honest_nodes = 17,
                .honest_relays = 17,

@@ -6,33 +6,71 @@ namespace driftway::sim {
 namespace outside_probers_test {
 namespace {
 
-void post_report_of(Scene& scene, const Machine& absent, Machine& to) {
+void post_report_of(Scene& scene, const Machine& absent, Machine& to, bool is_short = false) {
   const Context& context = *scene.simulation.reference.open().context;
   const SecretKey& key = absent.installation.settings.relays.front().key;
   const RelayIndex relay = context.relay_with(key.public_key()).value();
   const std::vector round_trips(context.schedule.partners_of(relay).size(), RoundTrip::of(Milliseconds{9}));
-  const Report report{context.epoch(), relay, {1}, round_trips};
+  const Report report{context.epoch(), relay, {1}, round_trips, is_short};
   to.submit(encode(Signed<Report>::by(key, context.scope(Purpose::kReport), report)));
 }
 
-TEST(OutsideProbers, LetTheLogGoOnOnceTheNodesThatWereDrawnInTheirAbsenceReturn) {
-  Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4});
+Machine& a_node(Scene& scene, bool with_a_seat) {
+  return *std::ranges::find_if(scene.simulation.machines,
+                               [&](const Machine& node) { return node.view().seats.empty() != with_a_seat; });
+}
+
+bool goes_on_once_those_return_that_were_drawn_in_their_absence(const Shape& shape, bool is_short) {
+  Scene scene(shape);
   scene.run_epochs(3);
   scene.simulation.run_for(Seconds{5});
   std::vector<Machine*> away = scene.simulation.honest_machines();
-  Machine& member = **std::ranges::find_if(away, [](const Machine* node) { return !node->view().seats.empty(); });
+  Machine& member = a_node(scene, true);
   std::erase_if(away, [](const Machine* node) { return !node->view().seats.empty(); });
   away.resize(3);
   for (Machine* node : away) scene.faults.kill(*node, kUntilHealed);
   for (Epoch posted; std::exchange(posted, scene.open_epoch()) != scene.open_epoch();) {
-    ASSERT_LT(posted, Epoch{100}) << "two of them were never drawn together";
-    for (const Machine* node : away) post_report_of(scene, *node, member);
+    demand(posted < Epoch{100}, "two of them were never drawn together");
+    for (const Machine* node : away) post_report_of(scene, *node, member, is_short);
     scene.run_to_close(Seconds{30});
   }
   const Epoch stalled = scene.open_epoch();
   for (Machine* node : away) node->start();
   scene.simulation.run_for(Seconds{120});
-  KNOWN_BUG("posted-reports-pause-the-log-after-an-outage", scene.open_epoch() > stalled);
+  return scene.open_epoch() > stalled;
+}
+
+TEST(OutsideProbers, LetTheLogGoOnOnceTheNodesThatWereDrawnInTheirAbsenceReturn) {
+  for (const bool is_short : {false, true}) {
+    EXPECT_TRUE(goes_on_once_those_return_that_were_drawn_in_their_absence(
+        {.honest_nodes = 10, .honest_relays = 10, .seats = 4, .recent_epochs = 100}, is_short));
+  }
+}
+
+TEST(OutsideProbers, LetTheLogGoOnThoughThoseNodesHaveToSkip) {
+  KNOWN_BUG("posted-reports-pause-the-log-after-an-outage",
+            goes_on_once_those_return_that_were_drawn_in_their_absence(
+                {.honest_nodes = 10, .honest_relays = 10, .seats = 4, .recent_epochs = 2}, false));
+}
+
+// The node runs, and has no report of its own by which to date an image.
+TEST(OutsideProbers, LeaveAnImageOfTheNodeNoVote) {
+  for (const bool posts_to_the_node : {false, true}) {
+    Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .term_epochs = 24});
+    scene.run_epochs(2);
+    Machine& node = a_node(scene, false);
+    const Disk image = node.disk;
+    for (int epoch = 0; epoch < 3; ++epoch) {
+      scene.simulation.run_for(Seconds{1});
+      post_report_of(scene, node, posts_to_the_node ? node : a_node(scene, true));
+      scene.run_epochs(1);
+      EXPECT_FALSE(node.holds_any_back());
+      EXPECT_THAT(node.view().signed_elsewhere, testing::IsEmpty());
+    }
+    scene.faults.lose_disk(node, Loss::kRolledBack, image);
+    ASSERT_TRUE(scene.simulation.run_until([&] { return node.is_up() && node.view().caught_up; }, Seconds{30}));
+    EXPECT_TRUE(node.holds_any_back());
+  }
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // A stalled log goes on under a new committee. trial_test.cc has the same under drawn faults.
 #include "log/replay.h"
 #include "log/restarting.h"
-#include "protocol/epoch/held_tickets.h"
+#include "protocol/common/signing_rights.h"
 #include "roster/absence.h"
 #include "tests/lab_sim/scene.h"
 

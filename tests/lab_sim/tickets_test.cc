@@ -266,8 +266,8 @@ TEST(Tickets, StayWithANodeWithAnOutsideProberThatIsOffOverTheClose) {
   EXPECT_FALSE(node.holds_any_back());
 }
 
-// An image whose original has reported, and then stopped, would see just the same.
-TEST(Tickets, AreSuspendedByAnOutsideReportThoughTheNodeStartsInTimeToList) {
+// An image would see a report that pledges, or a newer ticket.
+TEST(Tickets, StayWithANodeThatStartsAfterTheCloseAndFindsOutsideReports) {
   Scene scene({.honest_nodes = 6, .honest_relays = 18, .term_epochs = 20});
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{5});
@@ -292,7 +292,7 @@ TEST(Tickets, AreSuspendedByAnOutsideReportThoughTheNodeStartsInTimeToList) {
   node.start();
   scene.run_epochs(1);
   ASSERT_FALSE(scene.simulation.checker.inbox(node.host, {2}).empty());
-  EXPECT_TRUE(node.holds_any_back());
+  EXPECT_FALSE(node.holds_any_back());
 }
 
 TEST(Tickets, StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts) {

@@ -8,8 +8,8 @@
 
 #include <deque>
 
+#include "log/tickets.h"
 #include "node/data_folder.h"
-#include "protocol/epoch/held_tickets.h"
 #include "tests/config/small_network.h"
 
 namespace {

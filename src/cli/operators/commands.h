@@ -71,6 +71,7 @@ struct NodeOptions {
   bool recover = false;
   bool moved = false;
   bool never_restored = false;
+  std::optional<std::uint32_t> lost_before_close;
   bool prepare_only = false;
 };
 void run_node_command(const NodeOptions& options);

@@ -10,6 +10,7 @@
 #include "cli/operators/free_ports.h"
 #include "cli/operators/owed_recovery.h"
 #include "config/node_files.h"
+#include "files/utc_time.h"
 #include "node/data_folder.h"
 #include "node/descriptors.h"
 #include "node/followed_directory.h"
@@ -37,7 +38,8 @@ void tell_systemd_ready() {
   if (failure) spdlog::warn("cannot tell systemd that the node is ready: {}", failure.message());
 }
 
-Environment trusted_environment(const NodeConfig& config, std::optional<Origin> origin) {
+Environment trusted_environment(const NodeConfig& config, std::optional<Origin> origin,
+                                std::optional<std::uint32_t> lost_before_close) {
   const WallTime now = SystemClock().now().wall;
   const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
   const Genesis& genesis = network->genesis;
@@ -50,6 +52,14 @@ Environment trusted_environment(const NodeConfig& config, std::optional<Origin> 
   Reader(environment.store->get({Table::kState, epoch}).value())
       .get_all(open.epoch, open.previous_block, open.beacon, open.closes_at);
   refuse_old_trust(genesis, open, config.checkpoint, now);
+  if (lost_before_close) {
+    environment.store->commit(
+        inherit_tickets(*network, *environment.store, public_keys_of(config), {*lost_before_close}, now));
+    spdlog::warn(
+        "the store now signs for its {} keys, on your word that their earlier stores stopped for good before epoch {} "
+        "closed, at {}. Never start one of those again",
+        config.relays.size(), epoch.value, utc_text(open.closes_at));
+  }
   return environment;
 }
 
@@ -92,13 +102,13 @@ void run_node_command(const NodeOptions& options) {
       origin = Origin::kRecovered;
     }
     allow_many_descriptors();
-    trusted_environment(config, origin);
+    trusted_environment(config, origin, options.lost_before_close);
     forget_owed_recovery(options.config);
     return spdlog::info("the store in {} is ready", config.data.string());
   }
   run_node_until_signalled(config, [&] {
     if (origin == Origin::kNew && !store_exists(config.data)) check_first_start(config);
-    Environment environment = trusted_environment(config, origin);
+    Environment environment = trusted_environment(config, origin, options.lost_before_close);
     forget_owed_recovery(options.config);
     environment.on_ready = tell_systemd_ready;
     return environment;

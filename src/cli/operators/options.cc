@@ -92,6 +92,12 @@ void add_node(CLI::App& program) {
       ->add_flag("--never-restored", node.options->never_restored,
                  "End a doubt and vote at once: the folder never came from a backup, and no copy of it has run or will")
       ->excludes(is_new, recover);
+  node.app
+      ->add_option("--lost-before-close", node.options->lost_before_close,
+                   "End a stall of this epoch: every earlier store of these keys was destroyed before its close, and "
+                   "took no part in a recent restart. A false word can fork the log")
+      ->type_name("EPOCH")
+      ->excludes(is_new, "--moved", "--never-restored");
   node.app->add_flag("--prepare-only", node.options->prepare_only,
                      "Stop once the store is ready, for a service to run. Alone, it makes one only if there is none");
 

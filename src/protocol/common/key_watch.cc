@@ -1,5 +1,8 @@
 #include "protocol/common/key_watch.h"
 
+#include "log/report.h"
+#include "log/tickets.h"
+
 namespace driftway {
 namespace {
 
@@ -7,20 +10,31 @@ constexpr std::uint32_t kMostEpochsBetweenSigns = 2;
 
 }  // namespace
 
-void KeyWatch::on_unknown_part(const Context& context, const Roles& roles, RelayIndex relay) {
-  if (roles.relays.contains(relay)) note(context.state.roster[relay.value], context.epoch());
+void KeyWatch::on_unknown_part(const Context& context, const Roles& roles, Section section, const Part& part) {
+  const bool is_report = section == Section::kReports;
+  const std::optional<RelayIndex> relay =
+      is_report ? RelayIndex{part.slot} : context.relay_with(signer_of_ticket(context, part.slot));
+  if (!relay || !roles.relays.contains(*relay)) return;
+  note(context.state.roster[relay->value], context.epoch(), !is_report || Report::head_of(part.bytes).is_short);
 }
 
 void KeyWatch::on_new_epoch(Epoch left, const Context& entered, const Roles& roles) {
   for (const auto& [index, key] : roles.relays) {
     const Relay& relay = entered.state.roster[index.value];
-    if (relay.last_report > left) note(relay, relay.last_report.value());
+    if (relay.last_report > left) note(relay, relay.last_report.value(), true);
   }
 }
 
-void KeyWatch::note(const Relay& relay, Epoch epoch) {
+void KeyWatch::note(const Relay& relay, Epoch epoch, bool may_be_a_node) {
   if (excused_.contains(relay.entry.key) && (!caught_up_in_ || epoch <= *caught_up_in_)) return;
-  last_signs_[relay.id()] = epoch;
+  last_uses_[relay.id()] = epoch;
+  if (may_be_a_node) last_signs_[relay.id()] = epoch;
+}
+
+// Not for an older sign: a twin signs only into an empty slot, and the alarm would lapse.
+bool KeyWatch::was_just_used_by_another(const std::string& id, Epoch open) const {
+  const auto last = last_uses_.find(id);
+  return last != last_uses_.end() && last->second + 1 >= open;
 }
 
 std::map<std::string, Epoch> KeyWatch::signed_elsewhere(Epoch open) const {

@@ -1,10 +1,12 @@
-// Notices that another node runs one of this node's keys, so that the operator can be told. It decides nothing.
+// Notices that another node runs one of this node's keys, so that the operator can be told, and the ticket renewed.
 //
-// The sign is a report or nonce in the slot of a hosted relay that this node did not make.
+// The sign is a report or nonce in the slot of a hosted relay that this node did not make. No node signs a report in
+// the long form, so that is an outside prober's, and no cause for alarm.
 #pragma once
 
 #include <set>
 
+#include "log/block.h"
 #include "protocol/common/roles.h"
 
 namespace driftway {
@@ -17,22 +19,26 @@ class KeyWatch {
   void on_caught_up(Epoch open) { caught_up_in_ = caught_up_in_.value_or(open); }
 
   // Of a report or nonce of the context's epoch, with a good signature, that the node has no record of.
-  void on_unknown_part(const Context& context, const Roles& roles, RelayIndex relay);
+  void on_unknown_part(const Context& context, const Roles& roles, Section section, const Part& part);
 
-  void on_twin(const std::string& id, Epoch open) { last_signs_[id] = open; }  // It has answered a call.
+  void on_twin(const std::string& id, Epoch open) {
+    last_signs_[id] = last_uses_[id] = open;
+  }  // It has answered a call.
 
   // The blocks between the two epochs may have been skipped, but the roster shows who reported in them.
   void on_new_epoch(Epoch left, const Context& entered, const Roles& roles);
 
   // By relay id: the last epoch with a sign, unless that is so long ago that the other node has stopped.
   std::map<std::string, Epoch> signed_elsewhere(Epoch open) const;
+  bool was_just_used_by_another(const std::string& id, Epoch open) const;  // By a node or a prober.
 
  private:
-  void note(const Relay& relay, Epoch epoch);
+  void note(const Relay& relay, Epoch epoch, bool may_be_a_node);
 
   std::set<PublicKey> excused_;
   std::optional<Epoch> caught_up_in_;
   std::map<std::string, Epoch> last_signs_;
+  std::map<std::string, Epoch> last_uses_;
 };
 
 }  // namespace driftway

@@ -6,6 +6,7 @@
 #include "client/table_update.h"
 #include "log/gaps.h"
 #include "protocol/common/key_watch.h"
+#include "protocol/common/signing_rights.h"
 #include "protocol/settings.h"
 #include "roster/directory.h"
 
@@ -13,15 +14,6 @@ namespace driftway {
 
 // The changes that are waiting for a block, by id, with the epoch in which this node first saw each.
 using ChangeQueue = std::map<std::string, Epoch>;
-
-// A ticket that the store holds, and a recent state that named it. See epoch/held_tickets.h.
-struct NamedTicket {
-  Epoch state;
-  PublicKey key;
-  Ticket ticket;
-
-  bool operator==(const NamedTicket&) const = default;
-};
 
 // What a node carries from one epoch into the next.
 struct LocalState {
@@ -32,13 +24,11 @@ struct LocalState {
   std::function<Digest()> fresh_entropy;
   Gaps gaps;
   std::optional<RestartRecord> last_endorsed;
-  HeldTickets tickets;
-  std::vector<NamedTicket> lately_named;
+  SigningRights rights{archive, gaps, head};
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
   Epoch caught_up_in;                        // The last time.
   std::set<Ticket> drawn_since_catching_up;  // In the first epochs.
-  Epoch last_attended;                       // In which this store reported, or this run was level before the close.
   std::set<PublicKey> contested;             // The last block gave their tickets to another new store. See TicketGuard.
   KeyWatch key_watch;
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
@@ -56,7 +46,6 @@ struct LocalState {
 
   bool serves_table_of(Epoch epoch) const { return table && table->epoch() == epoch; }
   Epoch floor() const { return last_endorsed ? last_endorsed->first_epoch() : Epoch{}; }
-  bool may_vote_for(const PublicKey& key) const { return std::ranges::binary_search(head.hosted.value(), key); }
 };
 
 }  // namespace driftway

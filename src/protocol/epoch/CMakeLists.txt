@@ -1,1 +1,1 @@
-driftway_library(protocol_epoch driftway_protocol_peers)
+driftway_library(protocol_epoch driftway_protocol_peers driftway_files)

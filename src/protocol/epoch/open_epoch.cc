@@ -126,6 +126,12 @@ std::optional<Wait> OpenEpoch::wait() const {
   if (roles_.is_member() && (local_.caught_up_at || !without_tickets.empty()))
     wait.heard = (pool_.held({Kind::kList}) - without_tickets).count();
   if (lacks_pledges()) wait.too_few_pledged = promises_.pledged_percent();
+  const Bitmap held_back = guard_.held_back_seats();
+  // A list shows that the old store outlived the close.
+  if ((!held_back.empty() || !promises_.voiceless().empty()) && (held_back & pool_.held({Kind::kList})).empty() &&
+      outbox_.now.wall >= context_->state.closes_at + outbox_.timeouts.overdue) {
+    wait.word = {context_->epoch(), context_->state.closes_at - outbox_.timeouts.earliest_list};
+  }
   return wait;
 }
 
@@ -168,7 +174,7 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
 }
 
 void OpenEpoch::on_results(const ProbeResults& results) {
-  local_.last_attended = std::max(local_.last_attended, results.epoch);
+  local_.rights.attend(results.epoch);
   reporter_.on_results(results);
 }
 
@@ -213,8 +219,8 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
     }
     if (!are_reports) check_item(*context_, topic, item);
     guard_.check_new_item(topic, item.slot);
-    if (are_reports) note_unknown_part(Section::kReports, item.slot);
-    if (topic.kind == Kind::kNonce) note_unknown_part(Section::kNonces, item.slot);
+    if (are_reports) local_.key_watch.on_unknown_part(*context_, roles_, Section::kReports, item);
+    if (topic.kind == Kind::kNonce) local_.key_watch.on_unknown_part(*context_, roles_, Section::kNonces, item);
     pool_.add(topic, item);
     gossip_.on_new_item(link, topic, item);
     if (topic.kind == Kind::kList) offer_what_it_names(item);
@@ -228,12 +234,6 @@ void OpenEpoch::on_expanded(const std::vector<Part>& lists) {
     const std::optional<LinkId> signer = peers_.link_to(Seat{list.slot});
     if (signer) objection_to([&] { on_items(*signer, {context_->epoch(), {Kind::kList}, {list}}); });
   }
-}
-
-void OpenEpoch::note_unknown_part(Section section, std::uint32_t slot) {
-  const std::optional<RelayIndex> relay =
-      section == Section::kReports ? RelayIndex{slot} : context_->relay_with(signer_of_ticket(*context_, slot));
-  if (relay) local_.key_watch.on_unknown_part(*context_, roles_, *relay);
 }
 
 void OpenEpoch::submit(const Part& report) {
@@ -397,7 +397,7 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
   const BySection<Bitmap> pooled = pool_.slots_shared_with(block->body);
   for (const Section section : {Section::kReports, Section::kNonces}) {
     for (const std::uint32_t slot : (slots_of(block->body[section]) - pooled[section]).members()) {
-      note_unknown_part(section, slot);
+      local_.key_watch.on_unknown_part(*context_, roles_, section, *find_part(block->body[section], slot));
     }
   }
   guard_.check_final_parts(block->body, pooled);

@@ -47,7 +47,6 @@ class OpenEpoch {
   bool follows_votes() const { return roles_.is_member() || peers_.uses_go_betweens(); }
   bool lacks_pledges() const { return stage_ == Stage::kClosed && !finalization_ && !promises_.passes_gate(); }
   bool has_endorsed() const { return promises_.endorsed() != nullptr; }
-  void note_unknown_part(Section section, std::uint32_t slot);
   void on_items(LinkId link, const Items& items);
   void on_expanded(const std::vector<Part>& lists);
   void offer_what_it_names(const Part& list);

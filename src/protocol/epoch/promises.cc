@@ -1,7 +1,6 @@
 #include "protocol/epoch/promises.h"
 
 #include "log/restarting.h"
-#include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/topics.h"
 
 namespace driftway {
@@ -44,7 +43,7 @@ bool Promises::is_head() const {
 }
 
 Bitmap Promises::voices_in(Epoch state) const {
-  const std::set<PublicKey> held = keys_held_in(local_, state);
+  const std::set<PublicKey> held = local_.rights.keys_held_in(state);
   Bitmap voices;
   for (const auto& [place, secret] : own_) {
     if (held.contains(secret->public_key())) voices.add(place);
@@ -64,6 +63,12 @@ Bitmap Promises::voices_in_both_states() const {
 Bitmap Promises::speakers() const {
   if (own_.empty() || context_.epoch() == Epoch{0} || !is_head()) return {};
   return voices_in_both_states();
+}
+
+Bitmap Promises::voiceless() const {
+  Bitmap places;
+  for (const auto& [place, secret] : own_) places.add(place);
+  return context_.takes_attendance() && context_.epoch() != Epoch{0} ? places - voices_in_both_states() : Bitmap{};
 }
 
 Bitmap Promises::signers_beside(const Bitmap& endorsers) const {

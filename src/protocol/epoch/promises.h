@@ -2,7 +2,7 @@
 //
 // Nobody can tell a dead committee from one that is cut off and still sealing. So the old one must be stopped without
 // being reached. A store's *head* is the seal or the record that opened its epoch. Heads only rise. A state's *voices*
-// are the stores that hold the tickets (held_tickets.h) which it names for its regulars. The rules:
+// are the stores that hold the tickets (common/signing_rights.h) which it names for its regulars. The rules:
 //
 //   gate     A member signs no list until 60% of the last state's voices have *pledged* for the epoch. In a record's
 //            first epoch it takes a quorum as that record did. Every block has an honest list.
@@ -50,6 +50,7 @@ class Promises {
            const Pool& pool, Publisher& publisher, const Cutoff& cutoff);
 
   Bitmap speakers() const;                               // Those for which this store may endorse.
+  Bitmap voiceless() const;                              // This node's, if it lacks a ticket that they need.
   Bitmap signers_beside(const Bitmap& endorsers) const;  // Of those, the ones that need wait for no more.
   Bitmap pledgers() const;                               // Their reports carry the pledge.
   const SecretKey& key_of(std::uint32_t speaker) const { return *own_.at(speaker); }

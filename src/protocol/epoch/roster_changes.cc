@@ -1,6 +1,5 @@
 #include "protocol/epoch/roster_changes.h"
 
-#include "protocol/epoch/held_tickets.h"
 #include "roster/listed_part.h"
 
 namespace driftway {
@@ -137,7 +136,7 @@ void RosterChanges::publish_requests() {
     }
     parts.push_back(std::move(part));
   }
-  hold_tickets(local_, outbox_, first_tickets);
+  local_.rights.hold(outbox_, first_tickets);
   publisher_.publish(kChanges, std::move(parts));
 }
 
@@ -158,7 +157,7 @@ std::string RosterChanges::reason_to_keep(const HostedRelay& leaving) const {
   }
   if (std::ranges::count(outgoing_, key) != 0) return "the new committee has yet to seal an epoch";
   if (std::ranges::count(context_.electorate.keys, key) != 0) return "its pledge is needed until this epoch is sealed";
-  if (keys_held_in(local_, local_.gaps.back_from(context_.epoch(), 2)).contains(key))
+  if (local_.rights.keys_held_in(local_.gaps.back_from(context_.epoch(), 2)).contains(key))
     return "until this epoch is sealed, a restart could go back to one that needs its pledge";
   // A request lasts for its epoch, and a lost disk may have made one.
   if (*local_.caught_up_at >= opened_at_) return "an earlier request to enrol may be on its way, until this epoch ends";

@@ -36,7 +36,7 @@ TicketGuard::TicketGuard(const Context& context, const Roles& roles, LocalState&
 void TicketGuard::sort_seats() {
   free_ = held_back_ = {};
   for (const auto& [seat, key] : roles_.seats) {
-    (local_.may_vote_for(key->public_key()) ? free_ : held_back_).add(seat.value);
+    (local_.rights.may_vote_for(key->public_key()) ? free_ : held_back_).add(seat.value);
   }
 }
 
@@ -55,7 +55,7 @@ void TicketGuard::advance() {
     draw();
     return;
   }
-  if (!cutoff_.has_closed()) local_.last_attended = context_.epoch();
+  if (!cutoff_.has_closed()) local_.rights.attend(context_.epoch());
   look_for_twins();
   if (!std::exchange(has_drawn_for_the_needy_, true)) {
     if (!held_back_.empty()) {
@@ -112,7 +112,7 @@ void TicketGuard::give_way(const Bitmap& seats) {
   }
   outbox_.warn(
       fmt::format("epoch {}: another node votes for seats of this one. Stop one of the two.", context_.epoch().value));
-  suspend_tickets(local_, outbox_, keys);
+  local_.rights.suspend(outbox_, keys);
   sort_seats();
   roll_call_.votes_for(free_);
   has_drawn_for_the_needy_ = false;
@@ -135,7 +135,7 @@ std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, bool h
   const auto usual_if = [](bool draws) { return draws ? std::optional(TicketRank::kUsual) : std::nullopt; };
   const std::optional<std::uint32_t> replacement = ticket_slot_of(context_, key, TicketRank::kReplacement);
   const bool is_incoming = replacement && std::ranges::count(context_.keys, key) == 0;
-  if (!local_.may_vote_for(key)) {
+  if (!local_.rights.may_vote_for(key)) {
     if (local_.contested.contains(key)) return std::nullopt;
     if (!replacement) return usual_if(turn_ >= Turn::kRenewals || moves_.has_lost(key));
     const bool waits = is_incoming && turn_ < Turn::kNewStores && !moves_.has_lost(key);
@@ -143,16 +143,18 @@ std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, bool h
   }
   const Part* rival = replacement ? pool_.find(kTickets, *replacement) : nullptr;
   if (rival != nullptr && !yields_to(*rival)) return TicketRank::kReclaim;
+  // The lost store may have renewed the ticket.
+  if (replacement && local_.rights.has_just_inherited()) return TicketRank::kReplacement;
   if (named_for(key) == kBlankTicket) return TicketRank::kUsual;
   if (is_incoming && may_be_an_image(key)) return usual_if(turn_ >= Turn::kImages);
   if (has_a_twin && !moves_.has_taken(key)) return TicketRank::kUsual;
   if (replacement) return usual_if(turn_ >= Turn::kRenewals);
-  const bool has_reported = pool_.held({Kind::kReport}).has(context_.relay_with(key).value().value);
+  const Part* report = pool_.find({Kind::kReport}, context_.relay_with(key).value().value);
+  const bool has_reported = report != nullptr && dates_its_store(context_, *report);
   return usual_if(turn_ >= Turn::kRenewals && !has_reported && !cutoff_.opened_too_late());
 }
 
 void TicketGuard::draw() {
-  const std::map<std::string, Epoch> signed_elsewhere = local_.key_watch.signed_elsewhere(context_.epoch());
   const Bitmap& filled = pool_.held(kTickets);
   std::map<PublicKey, Ticket> drawn;
   std::vector<Part> parts;
@@ -161,23 +163,21 @@ void TicketGuard::draw() {
     const PublicKey& key = relay.key.public_key();
     if (!ticket_slot_of(context_, key)) continue;
     const std::optional<std::uint32_t> replacement = ticket_slot_of(context_, key, TicketRank::kReplacement);
-    if (replacement && !filled.has(*replacement) && local_.may_vote_for(key))
+    if (replacement && !filled.has(*replacement) && local_.rights.may_vote_for(key))
       reclaim_if_filled_.push_back(*replacement);
-    // Not for an older sign: a twin signs only into an empty slot, and the alarm would lapse.
-    const auto sign = signed_elsewhere.find(relay.description.id);
     const std::optional<TicketRank> rank =
-        rank_to_draw(key, sign != signed_elsewhere.end() && sign->second + 1 >= context_.epoch());
+        rank_to_draw(key, local_.key_watch.was_just_used_by_another(relay.description.id, context_.epoch()));
     if (!rank) continue;
     const std::uint32_t slot = ticket_slot_of(context_, key, *rank).value();
     if (filled.has(slot)) continue;
     Ticket ticket = with_rank(Reader(local_.fresh_entropy().bytes).get<Ticket>(), *rank);
-    const bool is_new_here = !local_.may_vote_for(key) && !moves_.has_lost(key);
+    const bool is_new_here = !local_.rights.may_vote_for(key) && !moves_.has_lost(key);
     if (is_new_here) ticket = echoing(named_for(key), ticket);
     drawn.emplace(key, ticket);
     if (context_.epoch() < local_.caught_up_in + kEpochsToTellAnImage) local_.drawn_since_catching_up.insert(ticket);
     parts.push_back(publisher_.sign(relay.key, Purpose::kNonce, slot, ticket));
   }
-  hold_tickets(local_, outbox_, drawn);
+  local_.rights.hold(outbox_, drawn);
   std::ranges::sort(parts, {}, &Part::slot);
   publisher_.publish(kTickets, std::move(parts));
 }
@@ -193,7 +193,9 @@ void TicketGuard::leave_out_takeovers(List& list) const {
 // The demand grows only with the store's own reclaims, or colluders could spoil a view with each of theirs.
 bool TicketGuard::objects_to(const Block& valid_block) {
   const Bitmap reclaims = reclaims_among(context_, pool_.held(kTickets));
-  const auto is_own = [this](std::uint32_t slot) { return local_.may_vote_for(signer_of_ticket(context_, slot)); };
+  const auto is_own = [this](std::uint32_t slot) {
+    return local_.rights.may_vote_for(signer_of_ticket(context_, slot));
+  };
   if (std::ranges::any_of((reclaims - demanded_reclaims_).members(), is_own)) demanded_reclaims_ = reclaims;
   const Bitmap held = slots_of(valid_block.body[Section::kNonces]);
   return std::ranges::any_of((demanded_reclaims_ - held).members(), [&](std::uint32_t slot) {
@@ -202,13 +204,13 @@ bool TicketGuard::objects_to(const Block& valid_block) {
 }
 
 void TicketGuard::on_sealed(const Block& block, const State& next) {
-  suspend_outdated_tickets(local_, outbox_, context_, next);
-  const std::vector<PublicKey> before = local_.head.hosted.value();
-  keep_named_tickets(local_, outbox_, next);
+  local_.rights.leave(outbox_, context_, next, &block);
+  const std::vector<PublicKey> before = local_.rights.voting_keys();
+  local_.rights.enter(outbox_, next);
   Moves moves{next.epoch, moves_.taken, moves_.lost};
   const auto is_old = [&](const Move& move) { return move.made_in + kEpochsAMoveIsKept < next.epoch; };
-  std::erase_if(moves.taken, [&](const Move& move) { return is_old(move) || !local_.may_vote_for(move.key); });
-  std::erase_if(moves.lost, [&](const Move& move) { return is_old(move) || local_.may_vote_for(move.key); });
+  std::erase_if(moves.taken, [&](const Move& move) { return is_old(move) || !local_.rights.may_vote_for(move.key); });
+  std::erase_if(moves.lost, [&](const Move& move) { return is_old(move) || local_.rights.may_vote_for(move.key); });
   local_.replaced_disks =
       std::ranges::count_if(block.body[Section::kNonces], [this](const Part& each) { return is_a_new_stores(each); });
   local_.contested.clear();
@@ -221,9 +223,9 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
     }
     const bool had_it = std::ranges::binary_search(before, key);
     const bool gives_way = may_be_an_image(key) && named_for(key) != kBlankTicket && !is_a_new_stores(*logged);
-    if (local_.may_vote_for(key) && (!had_it || gives_way)) moves.taken.push_back({key, context_.epoch()});
-    if (!local_.may_vote_for(key) && had_it && !gives_way) moves.lost.push_back({key, context_.epoch()});
-    if (!local_.may_vote_for(key) && !had_it && is_a_new_stores(*logged)) local_.contested.insert(key);
+    if (local_.rights.may_vote_for(key) && (!had_it || gives_way)) moves.taken.push_back({key, context_.epoch()});
+    if (!local_.rights.may_vote_for(key) && had_it && !gives_way) moves.lost.push_back({key, context_.epoch()});
+    if (!local_.rights.may_vote_for(key) && !had_it && is_a_new_stores(*logged)) local_.contested.insert(key);
   }
   if (!local_.caught_up_at) moves.lost.clear();  // A store that was away has been replaced.
   for (std::vector<Move>* each : {&moves.taken, &moves.lost}) std::ranges::sort(*each, {}, &Move::key);
@@ -231,7 +233,7 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
 }
 
 void TicketGuard::on_forgotten_signature(std::string_view what) {
-  erase_tickets(local_, outbox_);
+  local_.rights.erase(outbox_);
   sort_seats();
   has_drawn_for_the_needy_ = false;
   outbox_.count("forgotten_signatures");
@@ -277,7 +279,8 @@ std::string TicketGuard::reason_to_abstain() const {
   if (!held_back_.empty()) {
     return fmt::format(
         "{} of its {} seats may have lost votes, and wait until a block holds a new ticket. Should the log pause for "
-        "want of them, it takes their old disks, --never-restored if the folder is sound, or a {}",
+        "want of them, it takes their old disks, --never-restored if the folder is sound, --lost-before-close if "
+        "they are destroyed, or a {}",
         held_back_.count(), roles_.seats.size(),
         allows_restart(context_.state.rules, context_.epoch()) ? "restart" : "new launch");
   }

@@ -2,17 +2,16 @@
 
 #include "log/consensus.h"
 #include "protocol/epoch/cutoff.h"
-#include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/publisher.h"
 #include "protocol/peers/roll_call.h"
 
 namespace driftway {
 
-// Draws the open epoch's tickets (held_tickets.h), and says which of the node's seats may sign. A seat with the named
-// ticket is *free*. One without it abstains, however many others do.
+// Draws the open epoch's tickets (common/signing_rights.h), and says which of the node's seats may sign. A seat with
+// the named ticket is *free*. One without it abstains, however many others do.
 //
 // A seat, or one of the next epoch, draws as late as is safe: an image of the disk can vote until a ticket that it
-// lacks is named. Another key's report outdates its images, so it draws then only if it has no report. Any key draws at
+// lacks is named. Another key's report outdates its images, so it draws then only if no report does. Any key draws at
 // once if it has only the blank ticket, or has lately signed elsewhere.
 //
 // An image that starts beside its original holds the same ticket. So a node that has just caught up calls for twins
@@ -42,6 +41,7 @@ class TicketGuard {
   void advance();
 
   const Bitmap& free_seats() const { return free_; }
+  const Bitmap& held_back_seats() const { return held_back_; }
   Bitmap acting_seats() const;  // Those that may list, propose and vote now.
   bool votes() const { return !acting_seats().empty(); }
 
@@ -80,7 +80,7 @@ class TicketGuard {
     bool has_lost(const PublicKey& key) const { return std::ranges::binary_search(lost, key, {}, &Move::key); }
   };
 
-  void sort_seats();  // By Head::hosted.
+  void sort_seats();  // By the store's rights.
   void on_forgotten_signature(std::string_view what);
   Turn turn_now() const;
   bool has_left_time_for_losers() const;

@@ -1,12 +1,13 @@
 #include "protocol/epoch/wait.h"
 
+#include "files/utc_time.h"
 #include "roster/electorate.h"
 
 namespace driftway {
 namespace {
 
 constexpr const char* kOldDisks =
-    "their old disks return, or sound folders that were taken for copies are started with --never-restored";
+    "their old disks return, or their operators vouch for sound folders (--never-restored) or for destroyed ones";
 
 std::string words_on_a_pause(const Wait& wait) {
   const std::string cause =
@@ -34,6 +35,23 @@ std::string words_on_silent_seats(const Wait& wait) {
       words, wait.without_tickets, wait.has_some_of_those ? ", its own among them" : "");
 }
 
+std::string words_on_the_cause(const Wait& wait) {
+  switch (wait.cause()) {
+    case Wait::Cause::kLostTickets:
+      return words_on_a_pause(wait);
+    case Wait::Cause::kTooFewPledges:
+      return fmt::format(
+          "{}% of the regulars have pledged to this committee, and it takes {}%. The others are down or cut off, lack "
+          "their tickets, or have endorsed a restart. The network may have gone on without this node",
+          wait.too_few_pledged.value(), kQuorumPercent);
+    case Wait::Cause::kSilentSeats:
+      return words_on_silent_seats(wait);
+    case Wait::Cause::kUnknown:
+      break;
+  }
+  return {};
+}
+
 }  // namespace
 
 Wait::Cause Wait::cause() const {
@@ -43,20 +61,11 @@ Wait::Cause Wait::cause() const {
 }
 
 std::string Wait::words() const {
-  switch (cause()) {
-    case Cause::kLostTickets:
-      return words_on_a_pause(*this);
-    case Cause::kTooFewPledges:
-      return fmt::format(
-          "{}% of the regulars have pledged to this committee, and it takes {}%. The others are down or cut off, lack "
-          "their tickets, or have endorsed a restart. The network may have gone on without this node",
-          too_few_pledged.value(), kQuorumPercent);
-    case Cause::kSilentSeats:
-      return words_on_silent_seats(*this);
-    case Cause::kUnknown:
-      break;
-  }
-  return {};
+  if (!word || cause() == Cause::kUnknown) return words_on_the_cause(*this);
+  return fmt::format(
+      "{}. This node lacks tickets. If its old disks were destroyed before {}, and nobody has just tried a restart, "
+      "stop it and give it `--lost-before-close {}`. A disk that is only out of reach is not destroyed",
+      words_on_the_cause(*this), utc_text(word->lost_before), word->stalled.value);
 }
 
 }  // namespace driftway

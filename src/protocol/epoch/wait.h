@@ -15,6 +15,13 @@ struct Wait {
   std::optional<std::uint32_t> too_few_pledged;  // In percent.
   bool allows_restart = false;
 
+  // What the operator would have to vouch for, if this node lacks tickets. See common/signing_rights.h.
+  struct Word {
+    Epoch stalled;
+    WallTime lost_before;  // No list of that epoch was signed earlier.
+  };
+  std::optional<Word> word;
+
   Cause cause() const;
   std::string words() const;  // Empty if the cause is unknown.
 };

@@ -47,8 +47,9 @@ Peers::Claim Level::vouches() const {
 
 // This node's seats without tickets cannot say what they have forgotten.
 std::size_t Level::remembering_seats() const {
-  return std::ranges::count_if(peers_.overlay().roles().seats,
-                               [this](const auto& seat) { return local_.may_vote_for(seat.second->public_key()); });
+  return std::ranges::count_if(peers_.overlay().roles().seats, [this](const auto& seat) {
+    return local_.rights.may_vote_for(seat.second->public_key());
+  });
 }
 
 bool Level::heeds_draws() const {
