@@ -1,5 +1,6 @@
 """Each folder of src/ and frozen/ includes only the folders that CMake adds before it."""
 
+import hashlib
 import re
 import unittest
 from collections.abc import Iterator
@@ -10,6 +11,18 @@ SOURCE = ROOT / "src"
 # The protocol's inputs and outputs, which its subfolders share with their parent.
 BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
 C_HEADERS = {"capi/driftway_core.h", "driftway_core.h"}
+
+# The source of the released rules. Their vectors miss rare paths, such as a town that is split by a narrow margin. So
+# change a digest only with a second reader, who has seen that no result can differ.
+FROZEN = {
+    "rule1": "9f7706e258979b0d",
+    "rule2": "d96e1e5ecf689be1",
+    "rule3": "d8364ca8cde1b49a",
+    "rule4": "a51142efafcdc61f",
+    "rule5": "171968d66312f340",
+    "locate": "59eab0558a4c660f",
+    "standing": "5bc20c9f0037cffc",
+}
 
 # All that can open a connection. A request needs an Egress, and a command asks that before it dials a peer's port.
 DIALLERS = {
@@ -67,6 +80,11 @@ class LayoutTest(unittest.TestCase):
         folders = set(re.findall(r'^#include "frozen/(\w+)/', text, re.M))
         self.assertLessEqual(folders, {"rule4", "rule5", "locate", "standing", "format1", "format2"})
         self.assertEqual(set(re.findall(r'^#include "frozen/format1/(.*)"', text, re.M)), {"door.h"})
+
+    def test_no_released_rule_is_edited_unseen(self) -> None:
+        for folder, digest in FROZEN.items():
+            files = sorted(file for file in (ROOT / "frozen" / folder).iterdir() if file.suffix in (".h", ".cc"))
+            self.assertEqual(hashlib.sha256(b"".join(map(Path.read_bytes, files))).hexdigest()[:16], digest, folder)
 
     def test_the_counters_with_help_texts_are_those_in_the_source(self) -> None:
         texts = {str(file.relative_to(SOURCE)): file.read_text() for file in SOURCE.rglob("*.cc")}
