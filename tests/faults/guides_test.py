@@ -45,13 +45,12 @@ class Guides(NetworkTest):
     def tearDown(self) -> None:
         # The guides leave nodes running, which would write to the folder as it is removed. The test is process 1 of a
         # namespace of its own, so every other process there is one that it started.
-        for entry in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(ProcessLookupError):
-                if int(entry.name) != os.getpid():
-                    os.kill(int(entry.name), signal.SIGKILL)
-        with contextlib.suppress(ChildProcessError):
-            while True:
-                os.wait()
+        while others := {int(entry.name) for entry in Path("/proc").glob("[0-9]*")} - {os.getpid()}:
+            for pid in others:  # Any of them may first start another, which the next turn finds.
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+            with contextlib.suppress(ChildProcessError):
+                os.waitpid(-1, os.WNOHANG)
         super().tearDown()
 
     def attempt_shell(self, text: str) -> tuple[int, str]:
