@@ -35,8 +35,8 @@ std::string kind_of(const Bytes& encoded) {
 }
 
 bool is_withheld(const Send& send) {
-  static const std::set<std::string> kKinds{"Outline",    "ShortOutline", "TightOutline", "lists",    "PackedLists",
-                                            "BlockLists", "Parts",        "Pieces",       "Decision", "Sealed"};
+  static const std::set<std::string> kKinds{"Outline",    "ShortOutline", "TightOutline", "lists", "PackedLists",
+                                            "BlockLists", "Pieces",       "Decision",     "Sealed"};
   return kKinds.contains(kind_of(*send.message));
 }
 

@@ -89,11 +89,11 @@ class Surroundings {
 bool is_withheld_by_staller(const Send& send) {
   const auto message = decode<Message>(*send.message);
   if (const auto* items = std::get_if<Items>(&message)) return items->topic.kind != Kind::kReport;
-  return std::holds_alternative<Outline>(message) || std::holds_alternative<Parts>(message) ||
-         std::holds_alternative<Pieces>(message) || std::holds_alternative<Decision>(message) ||
-         std::holds_alternative<Sealed>(message) || std::holds_alternative<ShortOutline>(message) ||
-         std::holds_alternative<ShortLists>(message) || std::holds_alternative<PackedLists>(message) ||
-         std::holds_alternative<BlockLists>(message) || std::holds_alternative<TightOutline>(message);
+  return std::holds_alternative<Outline>(message) || std::holds_alternative<Pieces>(message) ||
+         std::holds_alternative<Decision>(message) || std::holds_alternative<Sealed>(message) ||
+         std::holds_alternative<ShortOutline>(message) || std::holds_alternative<ShortLists>(message) ||
+         std::holds_alternative<PackedLists>(message) || std::holds_alternative<BlockLists>(message) ||
+         std::holds_alternative<TightOutline>(message);
 }
 
 // A report that differs by the least time that its encoding can show, signed afresh for each relay of this machine.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t kMostMoves = 150;
 constexpr std::size_t kMostLines = 8;
-constexpr std::size_t kMostHeldBytes = 16 << 20;  // By a node of a network of six relays.
+constexpr std::size_t kMostHeldBytes = 16 << 20;  // By a node of so small a network.
 constexpr std::uint64_t kFirstLine = 1 << 20;     // After the history's links.
 constexpr std::uint8_t kClaimsTheBlock = 64;
 constexpr Milliseconds kBetweenMoves{4};
@@ -30,6 +30,7 @@ enum class Verb : std::uint8_t {
   kVote,
   kItem,
   kOfTheBlock,
+  kList,
   kWait,
   kHonestPeers,
   kHoldJobs,
@@ -116,7 +117,7 @@ class Conversation {
     const NodeView view = host_->view();
     const PublicKey leader = view.context.lock()->keys[view.leader.value];
     std::vector<std::uint32_t> others;
-    for (std::uint32_t relay = 0; relay < history_.keys.size(); ++relay) {
+    for (std::uint32_t relay = 0; relay < History::kNodes; ++relay) {
       if (relay == life_.relay) continue;
       if (choice % 2 == 0 && testing::key_of(relay).public_key() == leader) return relay;
       others.push_back(relay);
@@ -150,6 +151,8 @@ class Conversation {
         return say(move, script_->item(move.choice));
       case Verb::kOfTheBlock:
         return talk_of_the_block(move);
+      case Verb::kList:
+        return list(move);
       case Verb::kWait:
         return wait(kWaits[move.choice % kWaits.size()]);
       case Verb::kHonestPeers:
@@ -295,11 +298,18 @@ class Conversation {
     for (std::size_t at = 1; at < talk.size() / 2; ++at) say(Move{}, talk[at]);
   }
 
+  // As a member does in a wave, who is then asked for its catalogue.
+  void list(const Move& move) {
+    say(move, script_->packed_lists(move.choice));
+    if (move.choice % 8 != 0) answer(line_of({}), {});
+  }
+
   // As a leader does, who also says that it holds the block, and stays to answer for a while.
   void propose(const Move& move, View view) {
     const Move on_this_line{};
     say(move, script_->proposal(view));
     say(on_this_line, Progress{.epoch = script_->context().epoch(), .member = true, .blocks = {script_->block()}});
+    if (move.choice >= 128) say(on_this_line, script_->unasked(Message(TightOutline{}).index(), 1));
     if (const std::optional<LinkId> link = line_of(on_this_line)) {
       for (int answers = move.choice / 8 % 4; answers > 0; --answers) answer(link, {});
     }
@@ -311,6 +321,9 @@ class Conversation {
       std::deque<Message>& heard = lines_.at(*link).heard;
       std::optional<Message> reply = script_->answer(move.choice < 192 ? heard.back() : heard.front());
       move.choice < 192 ? heard.pop_back() : heard.pop_front();
+      if (reply && std::holds_alternative<Outline>(*reply) && move.line % 2 == 0) {
+        say(*link, script_->unasked(Message(BlockLists{}).index(), 1));
+      }
       if (reply) return say(*link, std::move(*reply), move);
     }
   }
@@ -333,7 +346,7 @@ class Conversation {
   }
 
   void restart() {
-    const Life next{life_.relay, host_->store(), hash_of("restart", life_.entropy, now_.steady)};
+    const Life next{life_.relay, host_->store(), hash_of("restart", life_.entropy, now_.steady), life_.is_in_the_wave};
     held_jobs_.clear();
     const std::size_t with_the_node = testing::heap_bytes();
     host_.reset();

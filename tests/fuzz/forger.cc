@@ -2,6 +2,7 @@
 
 #include "log/tickets.h"
 #include "protocol/common/outbox.h"
+#include "protocol/peers/catalogue.h"
 #include "tests/fuzz/history.h"
 
 namespace driftway::fuzz {
@@ -74,6 +75,17 @@ void forge_item(const Context& context, Topic topic, Part& part) {
   }
 }
 
+void forge_lists(PackedLists& packed) {
+  const Context& context = History::get().context(packed.epoch);
+  for (const auto& directory : History::get().wave_directories) {
+    const Catalogue catalogue(context, *directory);
+    if (catalogue.hash() != packed.catalogue) continue;
+    const Bytes list = encode(catalogue.unpacked(packed));
+    for (auto& [seat, signature] : packed.signers)
+      signature = key_at(context, seat).sign(context.scope(Purpose::kList), list);
+  }
+}
+
 }  // namespace
 
 void forge(Epoch epoch, Topic topic, Part& part) {
@@ -97,6 +109,8 @@ void forge(Handover& handover) {
 void forge(Message& message) {
   if (auto* items = std::get_if<Items>(&message)) {
     for (Part& part : items->parts) forge(items->epoch, items->topic, part);
+  } else if (auto* packed = std::get_if<PackedLists>(&message)) {
+    objection_to([&] { forge_lists(*packed); });
   } else if (auto* decision = std::get_if<Decision>(&message)) {
     forge(*decision);
   } else if (auto* sealed = std::get_if<Sealed>(&message)) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "log/piece_range.h"
 #include "protocol/common/outbox.h"
 #include "protocol/revival.h"
 #include "tests/fuzz/target.h"
@@ -9,8 +10,9 @@
 namespace driftway::fuzz {
 namespace {
 
-constexpr std::uint32_t kFounders = 5;
-constexpr std::uint32_t kNodes = kFounders + 1;  // The last one joins.
+constexpr std::uint32_t kNodes = History::kNodes;
+constexpr std::uint32_t kFounders = kNodes - 1;  // The last one joins.
+constexpr std::uint32_t kRelaysAfterTheWave = kReportsInAPiece + 2;
 constexpr Seconds kEpochLength{8};
 constexpr Milliseconds kLinkDelay{100};
 constexpr std::size_t kMostRemembered = 64;
@@ -56,7 +58,7 @@ class Recorder {
   void start(std::uint32_t relay, std::optional<Origin> fresh_store = {}) {
     stop(relay);
     Node& node = nodes_[relay];
-    Life life{relay, {}, hash_of("fuzz-entropy", history_.lives.size())};
+    Life life{relay, {}, hash_of("fuzz-entropy", history_.lives.size()), is_in_the_wave_};
     if (fresh_store) {
       life.store.commit(prepare_store(*history_.network, life.store, *fresh_store, life.entropy));
     } else {
@@ -98,6 +100,14 @@ class Recorder {
     run_for(2 * kEpochLength);
   }
 
+  void let_a_wave_join() {
+    is_in_the_wave_ = true;
+    for (int epoch = 0; epoch < 3; ++epoch) {
+      for (std::uint32_t relay = 0; relay < kNodes; ++relay) start(relay);
+      run_for(kEpochLength);
+    }
+  }
+
   void run_for(Milliseconds time) {
     for (; time > Milliseconds{}; time -= kLinkDelay) {
       now_ = {now_.wall + kLinkDelay, now_.steady + kLinkDelay};
@@ -132,9 +142,9 @@ class Recorder {
   }
 
   void dial(std::uint32_t from, const Endpoint& endpoint) {
-    const std::uint32_t to = std::get<Ipv4>(endpoint.ip).bytes.back() - 1;
+    const std::uint32_t to = std::min<std::uint32_t>(std::get<Ipv4>(endpoint.ip).bytes.back(), kNodes) - 1;
     // Nodes 0 and 1 cannot link, nor 2 and 3, so they call each other through the others.
-    const bool are_apart = (from ^ to) == 1 && to < 4;
+    const bool are_apart = (from ^ to) == 1 && to < 4 && !is_in_the_wave_;
     if (!nodes_[to].host || are_apart) return void(travelling_.emplace_back(from, DialFailed{endpoint}));
     travelling_.emplace_back(from, LinkOpened{{owners_.size()}, endpoint});
     travelling_.emplace_back(to, LinkOpened{{owners_.size() + 1}});
@@ -154,27 +164,51 @@ class Recorder {
 
   History& history_;
   Now now_;
+  bool is_in_the_wave_ = false;
   std::array<Node, kNodes> nodes_;
   std::vector<std::optional<std::uint32_t>> owners_;  // By link, while it is open. Its two ends are 2k and 2k + 1.
   std::vector<std::pair<std::uint32_t, Event>> travelling_;
 };
 
+std::shared_ptr<const Directory> directory_of(std::uint32_t relays) {
+  Directory directory;
+  for (std::uint32_t relay = 0; relay < relays; ++relay) {
+    const Description description = testing::description_of(relay);
+    directory.by_id[description.id] = {testing::key_of(relay).public_key(), description.addresses};
+  }
+  return std::make_shared<const Directory>(std::move(directory));
+}
+
+NodeSettings settings_of(const Life& life) {
+  static const std::vector<HostedRelay> relays = [] {
+    std::vector<HostedRelay> all;
+    all.reserve(kRelaysAfterTheWave);
+    for (std::uint32_t relay = 0; relay < kRelaysAfterTheWave; ++relay)
+      all.push_back({testing::key_of(relay), testing::description_of(relay)});
+    return all;
+  }();
+  NodeSettings settings{.relays = {relays[life.relay]}, .recent_epochs = 2};
+  if (!life.is_in_the_wave) return settings;
+  if (life.relay == kNodes - 1) settings.relays.assign(relays.begin() + life.relay, relays.end());
+  settings.collectors = 1;
+  return settings;
+}
+
 History record() {
   Genesis genesis = testing::small_genesis(kFounders, 4);
   genesis.epoch_length = kEpochLength;
+  genesis.most_changes = kRelaysAfterTheWave;
   RuleBook rules = RuleBook::released();
   Rules& newest = rules.versions.back();
   newest.draw_schedule = remembering(newest.draw_schedule);
   newest.judge = remembering(newest.judge);
   History history{std::make_shared<const Network>(genesis, std::move(rules))};
-  Directory directory;
-  for (std::uint32_t relay = 0; relay < kNodes; ++relay) {
+  for (std::uint32_t relay = 0; relay < kRelaysAfterTheWave; ++relay) {
     const SecretKey key = testing::key_of(relay);
-    const Description description = testing::description_of(relay);
     history.keys.emplace(key.public_key(), key);
-    directory.by_id[description.id] = {key.public_key(), description.addresses};
   }
-  history.directory = std::make_shared<const Directory>(std::move(directory));
+  history.directory = directory_of(kNodes);
+  history.wave_directories = {directory_of(kRelaysAfterTheWave), directory_of(kRelaysAfterTheWave + 1)};
 
   // Each period starts half an epoch before a close.
   Recorder recorder(history);
@@ -194,6 +228,7 @@ History record() {
 
   restart_and_run({});
   recorder.replace_committee();
+  recorder.let_a_wave_join();
 
   for (const auto& [key, value] : history.log.values) {
     if (key.table == Table::kState) history.contexts.try_emplace(key.epoch, history.network, decode<State>(value));
@@ -215,11 +250,10 @@ const Context& History::context(Epoch epoch) const {
 
 Host::Host(const History& history, const Life& life)
     : store_(life.store),
-      protocol_(make_protocol(
-          history.network,
-          {.relays = {{testing::key_of(life.relay), testing::description_of(life.relay)}}, .recent_epochs = 2},
-          history.directory, store_, life.entropy,
-          [random = Random(life.entropy, "fresh")]() mutable { return random.digest(); })) {}
+      protocol_(make_protocol(history.network, settings_of(life),
+                              life.is_in_the_wave ? history.wave_directories.at(life.relay % 2) : history.directory,
+                              store_, life.entropy,
+                              [random = Random(life.entropy, "fresh")]() mutable { return random.digest(); })) {}
 
 std::vector<Effects> Host::step(const TimedEvent& event, std::vector<Job>* held) {
   std::vector<Effects> all;

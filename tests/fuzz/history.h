@@ -1,6 +1,6 @@
 // A few epochs of six real nodes in one process, run once. It is the source of every valid message, block and
 // certificate that the targets start from: the nodes restart, join, time out, skip ahead, lose a disk and replace their
-// committee in it.
+// committee in it. It ends with a wave of joins, since short and packed forms are used only for long lists.
 #pragma once
 
 #include <map>
@@ -21,16 +21,20 @@ struct Life {
   std::uint32_t relay = 0;
   MemoryArchive store;  // At the start.
   Digest entropy;
+  bool is_in_the_wave = false;
   std::vector<TimedEvent> events;
 };
 
 struct History {
+  static constexpr std::uint32_t kNodes = 6;  // Each hosts the relay of its number, and the last one the wave too.
+
   static const History& get();
 
   const Context& context(Epoch epoch) const;  // Throws Invalid if the history has no such epoch.
 
   std::shared_ptr<const Network> network;
   std::shared_ptr<const Directory> directory;
+  std::array<std::shared_ptr<const Directory>, 2> wave_directories;  // They differ by a row, so catalogues are fetched.
   std::map<PublicKey, SecretKey> keys;
   std::vector<Life> lives;
   MemoryArchive log;  // Everything that the first node ever stored.

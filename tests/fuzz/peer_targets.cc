@@ -2,7 +2,6 @@
 // to slip in there. The node must take them, live out the rest of that life, and then be able to restart.
 #include <set>
 
-#include "files/patch.h"
 #include "protocol/common/pieces.h"
 #include "protocol/peers/short_lists.h"
 #include "tests/fuzz/forger.h"
@@ -48,7 +47,7 @@ void live_through(const Moment& moment, const std::function<std::vector<Event>(L
       host.step(*next);
     }
     host.view();
-    Host(history, {life.relay, host.store()}).step({life.events.back().now, Tick{}});
+    Host(history, {life.relay, host.store(), {}, life.is_in_the_wave}).step({life.events.back().now, Tick{}});
   } catch (const Error& stop) {
     expect(is_deliberate_stop(moment, stop.what()), stop.what());
   }
@@ -96,28 +95,16 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         // A few honest nodes seldom need to say these.
         sample.emplace_back(moment, Unavailable{outline->header.epoch});
         sample.emplace_back(moment, GetHoldings{outline->header.epoch});
-        sample.emplace_back(moment, Subscribe{outline->header.epoch});
-        sample.emplace_back(moment, Parts{outline->header.hash()});
         sample.emplace_back(moment, GetStance{outline->header.epoch});
         sample.emplace_back(moment, Stance{outline->header.epoch, Stage::kClosed, {}, testing::first_slots(3)});
         sample.emplace_back(moment, Holdings{{{0b101}}, {{0b010}}});
-        sample.emplace_back(moment, EarlierHoldings{1, {{{0b101}}, {{0b010}}}});
         sample.emplace_back(moment, Listening{{Endpoint{}}});
         const Digest block = outline->header.hash();
         sample.emplace_back(moment, HavePieces{block, pieces_of(*outline)});
         sample.emplace_back(moment, ShortOutline{*outline});
-        sample.emplace_back(moment, TightOutline{outline->header});
       }
       if (items != nullptr && items->topic.kind == Kind::kList) {
         sample.emplace_back(moment, shortened(items->epoch, items->parts));
-        const Part& list = items->parts.front();
-        const Digest of_no_names = hash_of("catalogue", std::vector<ChangeName>());
-        const PackedLists packed{
-            items->epoch, encode(body_of<List>(list.bytes)), of_no_names, {}, {{{list.slot}, signature_of(list)}}};
-        sample.emplace_back(moment, BlockLists{{}, make_patch(encode(items->parts), {})});
-        sample.emplace_back(moment, packed);
-        sample.emplace_back(moment, GetCatalogue{items->epoch});
-        sample.emplace_back(moment, CatalogueNames{items->epoch, {{1, 5, 6}}});
       }
       sample.emplace_back(moment, std::move(message));
     }

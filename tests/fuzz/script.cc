@@ -1,5 +1,6 @@
 #include "tests/fuzz/script.h"
 
+#include "files/patch.h"
 #include "protocol/peers/short_lists.h"
 
 namespace driftway::fuzz {
@@ -58,6 +59,20 @@ std::optional<Purpose> purpose_of(Kind kind) {
                                                 {Kind::kEndorsement, Purpose::kStatement},
                                                 {Kind::kPledge, Purpose::kPledge}};
   return purposes.contains(kind) ? std::optional(purposes.at(kind)) : std::nullopt;
+}
+
+// A node sends this form only of loose lists, but takes it of any.
+ShortLists short_lists_of(const Block& block) {
+  constexpr std::size_t kAround = sizeof(WallTime) + sizeof(Signature);
+  std::vector<Part> lists = block.body[Section::kLists];
+  std::erase_if(lists, [](const Part& list) { return list.bytes.size() < kAround; });
+  ShortLists message = shortened(block.header.epoch, lists);
+  message.block = block.header.hash();
+  for (const Part& list : lists) {
+    const ByteView holding = ByteView(list.bytes).subspan(sizeof(WallTime), list.bytes.size() - kAround);
+    message.holdings.emplace_back(holding.begin(), holding.end());
+  }
+  return message;
 }
 
 Bytes page_of(ByteView whole, std::size_t page) {
@@ -129,6 +144,25 @@ void Script::make_up_block(Random& random, bool bloats) {
   pieced_.erase(block_hash_);
   block_hash_ = header.hash();
   block_ = std::make_shared<const Block>(std::move(block));
+  make_up_catalogue(random);
+}
+
+// That of some honest nodes, or one that none has.
+void Script::make_up_catalogue(Random& random) {
+  std::vector<ChangeName> names = Catalogue(*context_, *history_.wave_directories.at(random.below(2))).names();
+  if (random.below(2) == 0) Mutator(random).change(names);
+  catalogue_.emplace(*context_, std::move(names));
+}
+
+PackedLists Script::packed_lists(std::size_t choice) const {
+  const std::vector<Part>& lists = block_->body[Section::kLists];
+  List list;
+  if (!lists.empty()) objection_to([&] { list = body_of<List>(lists[choice % lists.size()].bytes); });
+  const Signature signature = key_.sign(context_->scope(Purpose::kList), encode(list));
+  PackedLists packed = catalogue_->packed(std::move(list));
+  packed.epoch = context_->epoch();
+  packed.signers = {{{seat()}, signature}};
+  return packed;
 }
 
 Items Script::proposal(View view) const {
@@ -148,6 +182,15 @@ Items Script::item(std::size_t choice) const {
   return {context_->epoch(), place.first, {part}};
 }
 
+// The node undoes that with the list that it holds of this seat, which is mostly the history's.
+Outline Script::toggled_by_own_list(const Outline& outline) const {
+  const std::optional<Block> block = history_.log.load<Block>(Table::kBlock, context_->epoch());
+  if (!block) return outline;
+  const std::vector<Part>& lists = block->body[Section::kLists];
+  const auto own = std::ranges::find(lists, seat(), &Part::slot);
+  return toggled_by(own == lists.end() ? lists.front() : *own, outline);
+}
+
 Message Script::unasked(std::size_t kind, std::size_t choice) const {
   const auto said = Sayings::get().by_kind.find(kind);
   Message message =
@@ -159,18 +202,21 @@ Message Script::unasked(std::size_t kind, std::size_t choice) const {
     if constexpr (requires { held.block = block_hash_; }) held.block = choice % 8 == 0 ? held.block : block_hash_;
     if constexpr (std::same_as<Kind, Items>) held = item(choice);
     if constexpr (std::same_as<Kind, Outline>) held = outline;
-    if constexpr (std::same_as<Kind, ShortOutline>) held = {outline, {seat()}};
+    if constexpr (std::same_as<Kind, ShortOutline>) held = {toggled_by_own_list(outline), {seat()}};
     if constexpr (std::same_as<Kind, TightOutline>) {
       held = {.header = outline.header, .leader = {seat()}};
-      for (const Section section : kSections) held.slots[section] = {outline.slots[section]};
+      const Outline toggled = toggled_by_own_list(outline);
+      for (const Section section : kSections) held.slots[section] = {toggled.slots[section]};
     }
+    if constexpr (std::same_as<Kind, PackedLists>) held = packed_lists(choice);
+    if constexpr (std::same_as<Kind, CatalogueNames>) held.names = catalogue_->names();
     if constexpr (std::same_as<Kind, HavePieces>) held.pieces = pieces_of(outline);
     if constexpr (std::same_as<Kind, Holdings>) held = {{{choice}}};
-    if constexpr (std::same_as<Kind, ShortLists> || std::same_as<Kind, BlockLists>) {
-      const std::optional<Message> lists = lists_of(*block_, *context_);
-      if (lists && std::holds_alternative<Kind>(*lists)) held = std::get<Kind>(*lists);
+    if constexpr (std::same_as<Kind, BlockLists>) {
+      held.frame = make_patch(encode(block_->body[Section::kLists]), {});
     }
     if constexpr (std::same_as<Kind, ShortLists>) {
+      held = short_lists_of(*block_);
       if (choice % 2 == 0) held.block.reset();
     }
   };
@@ -287,6 +333,10 @@ std::optional<Message> Script::answer_to(const GetHoldings& request) const {
     if (epoch < request.epoch) holdings.held.add(epoch);
   }
   return holdings;
+}
+
+std::optional<Message> Script::answer_to(const GetCatalogue& request) const {
+  return CatalogueNames{request.epoch, catalogue_->names()};
 }
 
 }  // namespace driftway::fuzz

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/common/pieces.h"
+#include "protocol/peers/catalogue.h"
 #include "tests/fuzz/history.h"
 #include "tests/fuzz/mutator.h"
 
@@ -21,6 +22,7 @@ class Script {
 
   Items proposal(View view) const;
   Items vote(VoteKind kind, View view) const;
+  PackedLists packed_lists(std::size_t choice) const;           // One of the block's lists, as its own.
   Items item(std::size_t choice) const;                         // Anybody's, of this epoch.
   Message unasked(std::size_t kind, std::size_t choice) const;  // `kind` is an index of Message.
   std::optional<Message> answer(const Message& request) const;  // Empty unless it is a request.
@@ -31,6 +33,8 @@ class Script {
   std::uint32_t seat() const;
   Part signed_part(Purpose purpose, std::uint32_t slot, const auto& value) const;
   void sign_again(Topic topic, Part& part) const;
+  Outline toggled_by_own_list(const Outline& outline) const;
+  void make_up_catalogue(Random& random);
   std::shared_ptr<const Block> find_block(Epoch epoch, const Digest& hash) const;
   const PiecedBlock* find_pieced(Epoch epoch, const Digest& hash) const;
 
@@ -45,12 +49,14 @@ class Script {
   std::optional<Message> answer_to(const GetState& request) const;
   std::optional<Message> answer_to(const GetRestart& request) const;
   std::optional<Message> answer_to(const GetHoldings& request) const;
+  std::optional<Message> answer_to(const GetCatalogue& request) const;
 
   const History& history_ = History::get();
   SecretKey key_;
   const Context* context_ = nullptr;
   std::shared_ptr<const Block> block_;
   Digest block_hash_;
+  std::optional<Catalogue> catalogue_;
   mutable std::map<Digest, PiecedBlock> pieced_;
 };
 

@@ -17,7 +17,7 @@ bool serves_a_node_that_is_behind(const Message& message) {
   return std::holds_alternative<Handovers>(message) || std::holds_alternative<StatePage>(message) ||
          std::holds_alternative<Decision>(message) || std::holds_alternative<Outline>(message) ||
          std::holds_alternative<PieceTags>(message) || std::holds_alternative<Pieces>(message) ||
-         std::holds_alternative<Parts>(message) || std::holds_alternative<Sealed>(message);
+         std::holds_alternative<Sealed>(message);
 }
 
 // Node 0 is behind. Node 1 keeps as few epochs, and so offers it the last sealed one. The others offer the last

@@ -192,10 +192,6 @@ struct GetDecision {
   Epoch epoch;
 };
 
-struct Subscribe {  // Nodes of release 0.4.0 send it, and ask for what does not come. It is ignored.
-  Epoch epoch;
-};
-
 // A block is sent as an outline, and then as the pieces that the receiver cannot make of what it holds.
 struct GetOutline {
   Epoch epoch;
@@ -218,10 +214,6 @@ struct Outline {
 struct ShortOutline {
   Outline outline;
   Seat leader;
-};
-struct Parts {  // Likewise sent only by release 0.4.0, to its subscribers.
-  Digest block;
-  Body page;
 };
 
 // What an outline and the receiver's own parts do not make is sent in pieces. See pieces.h.
@@ -316,10 +308,6 @@ struct StatePage {  // One that is shorter than kPageBytes is the last.
 
 struct GetHoldings {
   Epoch epoch;  // The asker's open one.
-};
-struct EarlierHoldings {  // Nodes of release 0.4.0 offer these, of a log from before a relaunch. They are ignored.
-  std::uint32_t generation = 0;
-  Holdings holdings;
 };
 
 // Follows Holdings: all the endpoints at which that one disk is found, and the shares that
@@ -427,17 +415,23 @@ struct Unavailable {
   Epoch epoch;
 };
 
-// Keeps the number of a kind that no node sends any more.
+// Keeps the number of a kind that only old releases send. It is skipped, so that they can link until they are upgraded.
 template <int kNumber>
 struct Retired {
-  void write(Writer& /*writer*/) const {}
-  static Retired read(Reader& /*reader*/) { throw Invalid("the message is of a release before 0.4.0"); }
+  Bytes unread;
+
+  void write(Writer& writer) const { writer.raw(unread); }
+  static Retired read(Reader& reader) {
+    Retired retired;
+    while (!reader.is_at_end()) retired.unread.push_back(reader.raw(1).front());
+    return retired;
+  }
 };
 
 using Message =
     std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, Retired<10>,
-                 Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
-                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Retired<27>,
+                 Retired<11>, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
+                 Holdings, Retired<21>, ProveKeys, CallSeats, SeatAnswer, Listening, Retired<26>, Retired<27>,
                  GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists, ShortOutline, Endorsements,
                  Restarted, GetRestart, RestartPage, GetStance, Stance, client::RefreshFile, HaveTable, PackedLists,
                  GetCatalogue, CatalogueNames, BlockLists, TightOutline>;

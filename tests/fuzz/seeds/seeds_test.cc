@@ -55,14 +55,12 @@ TEST(Fuzz, ANodeRefusesAHeadThatContradictsItsStore) {
 
 // Signatures are deterministic, so forging a genuine message must give it back.
 TEST(Fuzz, TheHistoryHasEveryKindOfMessageAndTheForgerSignsAsTheNodesDo) {
-  std::set<std::size_t> messages{
-      Message{Unavailable{}}.index(),  Message{GetHoldings{}}.index(),    Message{Holdings{}}.index(),
-      Message{Subscribe{}}.index(),    Message{Listening{}}.index(),      Message{EarlierHoldings{}}.index(),
-      Message{Retired<27>{}}.index(),  Message{Retired<10>{}}.index(),    Message{HavePieces{}}.index(),
-      Message{ShortLists{}}.index(),   Message{ShortOutline{}}.index(),   Message{GetStance{}}.index(),
-      Message{Stance{}}.index(),       Message{Parts{}}.index(),          Message{PackedLists{}}.index(),
-      Message{GetCatalogue{}}.index(), Message{CatalogueNames{}}.index(), Message{BlockLists{}}.index(),
-      Message{TightOutline{}}.index()};
+  std::set<std::size_t> messages;
+  for (const Message& rare : std::vector<Message>{Unavailable{}, GetHoldings{}, Holdings{}, Listening{}, HavePieces{},
+                                                  ShortLists{}, ShortOutline{}, GetStance{}, Stance{}, Retired<10>{},
+                                                  Retired<11>{}, Retired<21>{}, Retired<26>{}, Retired<27>{}}) {
+    messages.insert(rare.index());
+  }
   std::set<Kind> items;
   for (const Life& life : History::get().lives) {
     for (const TimedEvent& timed : life.events) {
