@@ -18,6 +18,7 @@ using sqlite::Connection;
 using sqlite::Query;
 
 constexpr std::string_view kApplicationId = "1146243412";  // "DRIT"
+constexpr const char* kLostAValue = "its index has lost a value";
 
 // Deleting a value reads all its pages, one after another. So a commit only marks it as erased, with an empty row whose
 // kind is the complement of the value's, and the next compaction deletes both.
@@ -35,6 +36,9 @@ constexpr const char* kDeleteMarked =
 Query& bind_key(Query& query, const Key& key) {
   return query.bind(static_cast<std::int64_t>(key.table)).bind(key.epoch.value).bind(key.slot);
 }
+
+using Name = std::array<std::int64_t, 3>;
+Name name_in(const Query& row) { return {row.number(0), row.number(1), row.number(2)}; }
 
 // With their rows, the nearest first. Throws Invalid.
 std::vector<std::pair<Key, std::int64_t>> bases_under(Connection& connection, const Key& key, ByteView stored) {
@@ -69,6 +73,40 @@ Bytes checked_value(Connection& connection, const Key& key, ByteView stored, std
   }
 }
 
+// A comparison would pass over an entry whose damage has made a NULL of it, so this comes first and ends the query.
+void are_numbers(sqlite3_context* call, int count, sqlite3_value** values) {
+  const auto is_number = [](sqlite3_value* value) { return sqlite3_value_type(value) == SQLITE_INTEGER; };
+  std::all_of(values, values + count, is_number) ? sqlite3_result_int(call, 1)
+                                                 : sqlite3_result_error(call, kLostAValue, -1);
+}
+
+// The index has no checksums, and a search that a damaged entry hides or misleads always ends beside that entry. So a
+// key is absent only if the entries on each side of its place are in order, and the nearest have the keys of their
+// rows.
+void check_absence(Connection& connection, const Key& key) {
+  constexpr const char* kEntries = "SELECT kind, epoch, slot, rowid FROM entries WHERE are_numbers(kind, epoch, slot)";
+  static const std::string kFirst = fmt::format("{} ORDER BY 1, 2, 3", kEntries);
+  static const std::string kBefore =
+      fmt::format("{} AND (kind, epoch, slot) < (?, ?, ?) ORDER BY 1 DESC, 2 DESC, 3 DESC", kEntries);
+  static const std::string kAfter = fmt::format("{} AND (kind, epoch, slot) > (?, ?, ?) ORDER BY 1, 2, 3", kEntries);
+  const auto begins_soundly = [&](Query& entry, auto in_order) {
+    const Name name = name_in(entry);
+    Query row(connection, "SELECT kind, epoch, slot FROM entries NOT INDEXED WHERE rowid = ?");
+    return row.bind(entry.number(3)).next_row() && name_in(row) == name &&
+           (!entry.next_row() || in_order(name, name_in(entry)));
+  };
+  Query first(connection, kFirst.c_str());  // While it is open, the others read the same snapshot.
+  if (!first.next_row()) return;
+  Query before(connection, kBefore.c_str());
+  Query after(connection, kAfter.c_str());
+  // A search backward ends at a kind that is NULL, as if the index began there.
+  const bool is_sound = (bind_key(before, key).next_row()
+                             ? begins_soundly(before, std::greater{})
+                             : name_in(first) >= Name{std::to_underlying(key.table), key.epoch.value, key.slot}) &&
+                        (!bind_key(after, key).next_row() || begins_soundly(after, std::less{}));
+  if (!is_sound) connection.damaged(kLostAValue);
+}
+
 // The folder may be a stranger's, and none of its SQL may run.
 void turn_off_stored_sql(Connection& connection) {
   for (const int feature : {SQLITE_DBCONFIG_ENABLE_VIEW, SQLITE_DBCONFIG_ENABLE_TRIGGER}) {
@@ -101,6 +139,8 @@ std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint
   if (is_frozen) connection->execute("PRAGMA locking_mode = EXCLUSIVE");  // The index is then kept in memory.
   connection->checkpoint_on_close(false);                                 // That would rewrite a store that is refused.
   turn_off_stored_sql(*connection);
+  connection->check(sqlite3_create_function(connection->handle(), "are_numbers", -1, SQLITE_UTF8, nullptr, are_numbers,
+                                            nullptr, nullptr));
   if (!connection->has_writable_header()) connection->damaged("its header is not a store's");
   if (connection->ask("PRAGMA application_id") != kApplicationId) connection->damaged("it is not a node's store");
   if (const std::string found = connection->ask("PRAGMA user_version"); found != std::to_string(format)) {
@@ -123,8 +163,9 @@ std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint
 
 std::optional<Bytes> value_of(Connection& connection, const Key& key, std::uint8_t format) {
   Query find(connection, kGet);
-  if (!bind_key(find, key).next_row()) return std::nullopt;
-  return checked_value(connection, key, find.bytes(0), format);
+  if (bind_key(find, key).next_row()) return checked_value(connection, key, find.bytes(0), format);
+  check_absence(connection, key);
+  return std::nullopt;
 }
 
 std::size_t count_bases(Connection& connection, const Key& key) try {
@@ -170,7 +211,7 @@ void check_open_epoch_is_indexed(Connection& connection) {
        row.next_row();) {
     Query find(connection, "SELECT rowid FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)");
     find.bind(row.number(0)).bind(row.number(1)).bind(row.number(2));
-    if (!find.next_row() || find.number(0) != row.number(3)) connection.damaged("its index has lost a value");
+    if (!find.next_row() || find.number(0) != row.number(3)) connection.damaged(kLostAValue);
     if (row.number(0) == state && open && row.number(1) == open->value) return;
   }
 }

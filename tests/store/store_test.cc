@@ -437,6 +437,33 @@ TEST_F(StoreTest, NoFlippedBitInTheIndexHidesAVote) {
   EXPECT_GT(noticed, 10);
 }
 
+// These are older than the open epoch, so no start looks them up.
+TEST_F(StoreTest, NoFlippedBitInAnEntryOfTheIndexMakesAValueAbsent) {
+  constexpr std::streamoff kIndexPage = 2 << 16;
+  std::vector<Write> old{{{Table::kTickets}, Bytes{1}}, {{Table::kRestart, {}, 1}, Bytes{2}}};
+  for (const std::uint32_t epoch : {0, 2, 3, 200, 70'000}) old.push_back({{Table::kDecision, {epoch}}, encode(epoch)});
+  open_store(folder)->commit(old);
+  const std::string sound = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
+  int noticed = 0;
+  const auto flip_each_bit = [&](std::streamoff first, std::streamoff end) {
+    for (std::streamoff bit = 8 * first; bit < 8 * end; ++bit) {
+      overwrite(bit / 8, std::string{static_cast<char>(sound[bit / 8] ^ 1 << bit % 8)});
+      const auto archive = open_archive(folder);
+      for (const Write& write : old) {
+        try {
+          EXPECT_EQ(archive->get(write.key), write.value) << "byte " << bit / 8 - kIndexPage << ", bit " << bit % 8;
+        } catch (const Damaged&) {
+          ++noticed;
+        }
+      }
+      overwrite(bit / 8, sound.substr(bit / 8, 1));
+    }
+  };
+  flip_each_bit(kIndexPage + 8, kIndexPage + 32);  // The pointers to the entries.
+  flip_each_bit(kIndexPage + (1 << 16) - 112, kIndexPage + (1 << 16));
+  EXPECT_GT(noticed, 100);
+}
+
 TEST_F(StoreTest, ARollbackOfTheWholeFolderIsNoticed) {
   const auto whole = fs::copy_options::recursive | fs::copy_options::overwrite_existing;
   const fs::path backup = scratch / "backup";
