@@ -1,7 +1,9 @@
 #include "store/index_entries.h"
 
+#include <functional>
 #include <map>
 
+#include "log/store_errors.h"
 #include "store/stored_value.h"
 
 namespace driftway::store {
@@ -19,17 +21,30 @@ void add_keys(sqlite::Connection& connection, const char* query, KeysByRow& keys
   for (sqlite::Query all(connection, query); all.next_row();) keys[all.number(0)].insert(decode<Key>(all.bytes(1)));
 }
 
+// False if what it reads is lost.
+bool salvage(FailedReads failed_reads, const std::function<void()>& read) try {
+  read();
+  return true;
+} catch (const Damaged&) {
+  return false;
+} catch (const Invalid&) {
+  return false;
+} catch (const Error&) {
+  if (failed_reads == FailedReads::kThrow) throw;
+  return false;
+}
+
 // Under the key that its checksum bears out, if any.
-std::optional<Write> sound_entry(sqlite::Connection& connection, std::int64_t row, const std::set<Key>& keys) {
+std::optional<Write> sound_entry(sqlite::Connection& connection, std::int64_t row, const std::set<Key>& keys,
+                                 FailedReads failed_reads) {
+  std::optional<Write> entry;
   for (const Key& key : keys) {
-    try {
+    salvage(failed_reads, [&] {
       sqlite::Query query(connection, "SELECT value FROM entries WHERE rowid = ?");
-      if (query.bind(row).next_row()) return Write{key, unpack_value(key, query.bytes(0))};
-    } catch (const Error&) {
-      continue;
-    }
+      if (query.bind(row).next_row()) entry = {key, unpack_value(key, query.bytes(0))};
+    });
   }
-  return std::nullopt;
+  return entry;
 }
 
 }  // namespace
@@ -74,22 +89,17 @@ std::set<Key> checked_keys(sqlite::Connection& connection) {
   return keys;
 }
 
-void copy_sound_epochs(sqlite::Connection& from, sqlite::Connection& to) {
+void copy_sound_epochs(sqlite::Connection& from, sqlite::Connection& to, FailedReads failed_reads) {
   KeysByRow rows;
   bool has_every_key = false;
   for (const char* query : {kKeysInTheTable, kKeysInTheIndex}) {
-    try {
-      add_keys(from, query, rows);
-      has_every_key = true;
-    } catch (const Error&) {
-      continue;
-    }
+    has_every_key |= salvage(failed_reads, [&] { add_keys(from, query, rows); });
   }
   if (!has_every_key) return;
   std::set<Key> lost;
   std::map<Key, std::int64_t> sound;
   for (const auto& [row, keys] : rows) {
-    const std::optional<Write> entry = sound_entry(from, row, keys);
+    const std::optional<Write> entry = sound_entry(from, row, keys, failed_reads);
     entry ? void(sound.emplace(entry->key, row)) : lost.insert(keys.begin(), keys.end());
   }
   std::map<Epoch, std::map<Key, std::int64_t>> by_epoch;
@@ -100,7 +110,7 @@ void copy_sound_epochs(sqlite::Connection& from, sqlite::Connection& to) {
   for (const auto& [epoch, entries] : by_epoch) {
     std::vector<Write> writes;
     for (const auto& [key, row] : entries) {
-      if (std::optional<Write> entry = sound_entry(from, row, {key})) writes.push_back(std::move(*entry));
+      if (std::optional<Write> entry = sound_entry(from, row, {key}, failed_reads)) writes.push_back(std::move(*entry));
     }
     if (writes.size() == entries.size()) write_indexed(to, writes);
   }

@@ -15,7 +15,9 @@ void write_indexed(sqlite::Connection& connection, std::span<const Write> writes
 
 std::set<Key> checked_keys(sqlite::Connection& connection);  // Throws Invalid if the two copies differ.
 
+enum class FailedReads : std::uint8_t { kThrow, kCountAsDamage };
+
 // An epoch's entries make sense only together, so it copies all of them or none.
-void copy_sound_epochs(sqlite::Connection& from, sqlite::Connection& to);
+void copy_sound_epochs(sqlite::Connection& from, sqlite::Connection& to, FailedReads failed_reads);
 
 }  // namespace driftway::store

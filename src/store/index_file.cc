@@ -59,7 +59,7 @@ class IndexFile final : public Store {
     {
       const std::scoped_lock lock(writer_.mutex);
       const auto copy = connect_to_index(fresh);
-      if (writer_.connection) copy_sound_epochs(*writer_.connection, *copy);  // A file that was deleted is still open.
+      if (writer_.connection) copy_to(*copy);  // A file that was deleted is still open.
       copy->checkpoint();
     }
     const std::scoped_lock lock(reader_.mutex, writer_.mutex);
@@ -123,6 +123,14 @@ class IndexFile final : public Store {
     failed_tries_ = 0;
   } catch (const Unreadable&) {
     if (++failed_tries_ < kTriesToRead) throw;
+  }
+
+  void copy_to(sqlite::Connection& copy) try {
+    copy_sound_epochs(*writer_.connection, copy,
+                      failed_tries_ < kTriesToRead ? FailedReads::kThrow : FailedReads::kCountAsDamage);
+  } catch (const Error&) {
+    ++failed_tries_;
+    throw;
   }
 
   void open() const {

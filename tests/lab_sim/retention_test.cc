@@ -190,6 +190,22 @@ TEST(Retention, AnArchiveRunsOnThoughAnEpochThatItHoldsDoesNotRecompute) {
   EXPECT_TRUE(node.disk.has(Table::kVerdict, {2}));
 }
 
+TEST(Retention, AnArchiveJudgesAnEpochThatItOnceFailedToRead) {
+  Scene scene({});
+  Machine& node = scene.node(0);
+  scene.run_epochs(4);
+  node.kill();
+  node.disk.commit(std::array{Write{{Table::kVerdict, {1}}}});
+  node.disk.rotten = {{Table::kOpenings, {1}}};
+  node.installation.settings.archive = true;
+  node.start();
+  scene.run_epochs(2);
+  ASSERT_FALSE(node.disk.has(Table::kVerdict, {1}));
+  node.disk.rotten.clear();
+  scene.run_epochs(3);
+  EXPECT_TRUE(node.disk.has(Table::kVerdict, {1}));
+}
+
 TEST(Retention, ANodeThatSkipsFetchesAllOfItsRecentEpochs) {
   Scene scene({.recent_epochs = 4});
   scene.run_epochs(12);

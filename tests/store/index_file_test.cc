@@ -91,6 +91,19 @@ TEST_F(IndexFileTest, LosesNothingToAFlippedBitInEitherCopyOfAKey) {
   EXPECT_TRUE(fs::exists(scratch / "history.damaged") && fs::exists(scratch / "history.damaged-2"));
 }
 
+TEST_F(IndexFileTest, LosesNothingToAReadThatFailsWhileItIsMadeAgain) {
+  std::string bytes = read_file(file);
+  bytes.at(18) ^= 4;
+  write_file_atomically(file, bytes);
+  const auto store = open_index_file(file);
+  EXPECT_THROW(store->get(key_of(5)), Error);
+  fail_reads(true, "history");
+  EXPECT_THROW(store->compact(), Error);
+  fail_reads(false);
+  EXPECT_THROW(store->compact(), Error);  // To say that it was made again.
+  expect_every_epoch(*store);
+}
+
 TEST_F(IndexFileTest, LosesNothingToAHeaderThatForbidsWriting) { expect_it_is_mended_after_a_flip_of(18); }
 
 // As by two runs of rsync, of which the first is beside a running node.

@@ -24,54 +24,60 @@ void MissingVerdicts::advance(const std::shared_ptr<const Network>& network, Epo
     if (std::exchange(next_, {}) != Epoch{0}) outbox_.store({kVerdictsSearchedUpTo});
     return;
   }
-  if (back_to_ && !is_judging_) next_ = std::min(next_, *std::exchange(back_to_, {}));
-  if (is_judging_ || next_ >= end || !outbox_.due(next_turn_at_)) return;
+  if (being_judged_ || (next_ >= end && again_.empty()) || !outbox_.due(next_turn_at_)) return;
+  const std::optional<Epoch> epoch = take_next(end);
+  if (!epoch) return;
   try {
-    if (!archive_.get({Table::kVerdict, next_}) && archive_.get({Table::kOpenings, next_})) judge(network);
-  } catch (const Error& damage) {  // The node's own work does not need that epoch.
-    outbox_.warn(damage.what());
+    if (!archive_.get({Table::kVerdict, *epoch}) && archive_.get({Table::kOpenings, *epoch})) judge(network, *epoch);
+  } catch (const Error& failure) {  // The node's own work does not need that epoch, and the disk may come back.
+    outbox_.warn(failure.what());
+    again_[*epoch] = outbox_.now.steady + outbox_.timeouts.epoch;
   }
-  if (!is_judging_) move_on();
-  next_turn_at_ = outbox_.now.steady + (is_judging_ ? rest : kBetweenLooksForVerdicts);
-  if (next_ < end) outbox_.due(next_turn_at_);
+  if ((*epoch + 1).value % kEpochsBetweenNotesOfSearch == 0) note_search();
+  next_turn_at_ = outbox_.now.steady + (being_judged_ ? rest : kBetweenLooksForVerdicts);
+  outbox_.due(next_turn_at_);
+}
+
+std::optional<Epoch> MissingVerdicts::take_next(Epoch end) {
+  const auto due = std::ranges::find_if(again_, [this](const auto& each) { return outbox_.due(each.second); });
+  if (due != again_.end()) return again_.extract(due).key();
+  return next_ < end ? std::optional(std::exchange(next_, next_ + 1)) : std::nullopt;
 }
 
 void MissingVerdicts::look_again_at(Epoch epoch) {
   if (!is_archive_ || epoch > next_) return;
-  back_to_ = std::min(epoch, back_to_.value_or(epoch));
-  outbox_.store({kVerdictsSearchedUpTo, encode(*back_to_)});
-  next_turn_at_ = std::max(next_turn_at_, outbox_.now.steady + kBetweenLooksForVerdicts);
-  outbox_.due(next_turn_at_);
+  again_[epoch] = outbox_.now.steady + kBetweenLooksForVerdicts;
+  outbox_.due(again_[epoch]);
+  note_search();
 }
 
-void MissingVerdicts::judge(const std::shared_ptr<const Network>& network) {
-  const std::optional<Bytes> state = archive_.get({Table::kState, next_});
+// A restart goes on from the first epoch that is not done with.
+void MissingVerdicts::note_search() {
+  const Epoch first = std::min(being_judged_.value_or(next_), again_.empty() ? next_ : again_.begin()->first);
+  outbox_.store({kVerdictsSearchedUpTo, encode(first)});
+}
+
+void MissingVerdicts::judge(const std::shared_ptr<const Network>& network, Epoch epoch) {
+  const std::optional<Bytes> state = archive_.get({Table::kState, epoch});
   if (!state || State::rules_of(*state) < kOldestRules) return;
   outbox_.run_judging(
       lifetime_,
-      [network, state, record = load_record(archive_, next_)]() mutable -> std::expected<Bytes, std::string> {
+      [network, state, record = load_record(archive_, epoch)]() mutable -> std::expected<Bytes, std::string> {
         try {
           return replay(Context(network, decode<State>(*state)), std::move(record)).verdict;
         } catch (const std::runtime_error& damage) {
           return std::unexpected(damage.what());
         }
       },
-      [this](std::expected<Bytes, std::string> verdict) {
-        is_judging_ = false;
+      [this, epoch](std::expected<Bytes, std::string> verdict) {
+        being_judged_.reset();
         if (verdict) {
-          outbox_.store({{Table::kVerdict, next_}, std::move(*verdict)});
+          outbox_.store({{Table::kVerdict, epoch}, std::move(*verdict)});
         } else {
-          outbox_.warn(fmt::format("the stored epoch {} does not recompute: {}", next_.value, verdict.error()));
+          outbox_.warn(fmt::format("the stored epoch {} does not recompute: {}", epoch.value, verdict.error()));
         }
-        move_on();
       });
-  is_judging_ = true;
-}
-
-void MissingVerdicts::move_on() {
-  next_ = next_ + 1;
-  if (next_.value % kEpochsBetweenNotesOfSearch == 0 && !back_to_)
-    outbox_.store({kVerdictsSearchedUpTo, encode(next_)});
+  being_judged_ = epoch;
 }
 
 }  // namespace driftway

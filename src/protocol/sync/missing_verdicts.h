@@ -15,15 +15,16 @@ class MissingVerdicts {
   void look_again_at(Epoch epoch);  // It is stored in this step, without its verdict.
 
  private:
-  void judge(const std::shared_ptr<const Network>& network);
-  void move_on();
+  std::optional<Epoch> take_next(Epoch end);
+  void judge(const std::shared_ptr<const Network>& network, Epoch epoch);
+  void note_search();
 
   const Archive& archive_;
   Outbox& outbox_;
   bool is_archive_;
   Epoch next_;
-  std::optional<Epoch> back_to_;  // Once the one at hand is done.
-  bool is_judging_ = false;
+  std::map<Epoch, SteadyTime> again_;  // Epochs before that one, each with the time from which it is looked at again.
+  std::optional<Epoch> being_judged_;
   SteadyTime next_turn_at_;
   Lifetime lifetime_;
 };
