@@ -101,7 +101,7 @@ DIVERT(aggregate, "_ZN8driftway13AggregateSeal2ofERKNS_4SealERKSt6vectorINS_6Opa
 DIVERT(seal, "_ZNK8driftway13AggregateSeal5checkERKNS_6OpaqueINS_9DigestTagELm32EEERKSt6vectorINS1_INS_12PublicKeyTagELm32EEESaIS8_EE", void(const AggregateSeal*, const NetworkId&, const CommitteeKeys&));
 DIVERT(table, "_ZN8driftway6client10load_tableERKNS_7ArchiveENS_6NumberINS_8EpochTagEjEE", decltype(client::load_table));
 DIVERT(update_to, "_ZN8driftway6client9update_toEPKNS0_11TableUpdateESt6vectorIhSaIhEE", decltype(client::update_to));
-DIVERT(update_by, "_ZN8driftway6client9update_byEPKNS0_11TableUpdateERKNS0_11RefreshFileE", decltype(client::update_by));
+DIVERT(update_by, "_ZN8driftway6client9update_byEPKNS0_11TableUpdateERKNS0_11RefreshFileEm", decltype(client::update_by));
 DIVERT(proof, "_ZN8driftway14verify_dealingERKNS_7SharingENS_6NumberINS_7SeatTagEjEERKNS_7DealingE", decltype(verify_dealing));
 // clang-format on
 
@@ -223,8 +223,8 @@ std::shared_ptr<const client::TableUpdate> shared_update_to(const client::TableU
 }
 
 std::shared_ptr<const client::TableUpdate> shared_update_by(const client::TableUpdate* /*base*/,
-                                                            const client::RefreshFile& file) {
-  return remembered(0, [&] { return real_update_by(&last_table, file); });
+                                                            const client::RefreshFile& file, std::size_t rows) {
+  return remembered(0, [&] { return real_update_by(&last_table, file, rows); });
 }
 
 // NOLINTEND(performance-unnecessary-value-param)

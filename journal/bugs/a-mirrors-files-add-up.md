@@ -14,5 +14,5 @@ Status: fixed
   | Three such mirrors in turn | Not measured | 319 MB |
 
 - **Cost.** A new client of a network of over about 100,000 relays needs a checkpoint from after its restarts, if their proofs and the table have over 70 MiB.
-- **Limit.** One largest table still costs 266 MB, since no seal states its table's size, and only the hash shows that rows are false. A smaller first try would stop one liar, but an honest network that has grown looks like a few of them.
+- **Limit.** [One largest table still costs 266 MB](a-false-table-costs-as-much-as-the-largest.md).
 - **Tests.** `faults.false_delta.costs_a_client_no_more_than_any_one_false_file`, and `FileRoom.*`.

@@ -27,9 +27,9 @@ void write_texts(std::span<const std::string> texts, Sections& sections) {
   sections.push_back(rests.take());
 }
 
-std::vector<std::string> read_texts(Reader& reader, std::size_t longest) {
+std::vector<std::string> read_texts(Reader& reader, std::size_t longest, std::size_t most) {
   const std::uint64_t count = reader.count();
-  require(count <= kMostRelays, "the delta names a row that does not exist");
+  require(count <= most, "the delta names a row that does not exist");
   const ByteView sizes = reader.raw(count);
   const ByteView shared = reader.raw(count);
   std::vector<std::string> texts;
@@ -151,9 +151,9 @@ void code_findings(ContextCoder& coder, Verdict& table, std::vector<RowChanges>&
   }
 }
 
-std::vector<Audited> read_added(Reader& reader) {
+std::vector<Audited> read_added(Reader& reader, std::size_t most) {
   std::vector<Audited> added;
-  for (std::string& id : read_texts(reader, kLongestId)) added.push_back({std::move(id)});
+  for (std::string& id : read_texts(reader, kLongestId, most)) added.push_back({std::move(id)});
   for (auto relay = added.begin(); const Families families : reader.raw(added.size())) {
     if ((families & kIpv4) != 0) relay->addresses.ipv4 = reader.get<Ipv4>();
     if ((families & kIpv6) != 0) relay->addresses.ipv6 = reader.get<Ipv6>();
@@ -201,10 +201,10 @@ Sections span_delta(Verdict table, std::vector<RowChanges> changes, std::span<co
   return sections;
 }
 
-Verdict apply_span_delta(Verdict base, ByteView delta) {
+Verdict apply_span_delta(Verdict base, ByteView delta, std::size_t most_rows) {
   Reader reader(delta);
   Verdict table = read_head(reader);
-  const std::vector<std::string> stems = read_texts(reader, kLongestId + 1);
+  const std::vector<std::string> stems = read_texts(reader, kLongestId + 1, most_rows);
   require(std::ranges::is_sorted(stems), "the delta has a malformed id");
   std::vector<RowChanges> changes;
   const auto append = [&](Audited& relay, Finding finding, RowChanges kind) {
@@ -216,7 +216,7 @@ Verdict apply_span_delta(Verdict base, ByteView delta) {
   const auto keep_unless_gone = [&] {
     if (!has_stem(base.relays[old_row].id, stems)) append(base.relays[old_row], std::move(base.findings[old_row]), 0);
   };
-  for (Audited& relay : read_added(reader)) {
+  for (Audited& relay : read_added(reader, most_rows)) {
     for (; old_row < base.relays.size() && base.relays[old_row].id <= relay.id; ++old_row) {
       if (base.relays[old_row].id != relay.id) keep_unless_gone();
     }

@@ -26,6 +26,7 @@ void compare_rows(const Verdict& before, const Verdict& after, auto kept, auto a
   while (old_row < before.relays.size()) gone(before.relays[old_row++].id);
 }
 
-Verdict apply_span_delta(Verdict base, ByteView delta);  // As apply_delta.
+// As apply_delta. It adds, and removes, at most `most_rows`.
+Verdict apply_span_delta(Verdict base, ByteView delta, std::size_t most_rows = kMostRelays);
 
 }  // namespace driftway::client

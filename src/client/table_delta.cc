@@ -14,7 +14,8 @@ namespace {
 constexpr int kQuickLevel = 6;
 constexpr int kThoroughLevel = 16;  // It saves 6% of a small delta, and 1% of a whole table for seven times the work.
 constexpr std::size_t kMostThoroughBytes = 128 << 10;
-constexpr int kShortestMatch = 7;  // Shorter ones in ids are chance, and cost more than they save.
+constexpr std::size_t kRoomForFewRows = 1 << 20;  // Each of those may be far longer than the mean of many.
+constexpr int kShortestMatch = 7;                 // Shorter ones in ids are chance, and cost more than they save.
 
 }  // namespace
 
@@ -126,9 +127,10 @@ Bytes packed(const Sections& delta) {
   return frame;
 }
 
-Bytes unpacked(ByteView frame) {
+Bytes unpacked(ByteView frame, std::size_t most_rows) {
   const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  require(size <= kLargestDeltaBytes, "the verdict is not a zstd frame of a plausible size");
+  require(size <= std::min(kLargestDeltaBytes, kRoomForFewRows + kLargestDeltaBytes / kMostRelays * most_rows),
+          "the verdict is not a zstd frame of a plausible size");
   Bytes delta(size);
   require(ZSTD_decompress(delta.data(), size, frame.data(), frame.size()) == size, "the verdict does not decompress");
   return delta;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/verdict.h"
+#include "roster/entry.h"
 
 namespace driftway::client {
 
@@ -21,7 +22,7 @@ Sections delta_between(const Verdict& base, const Verdict& table);
 Verdict apply_delta(const Verdict& base, ByteView delta);
 Bytes bytes_with_hash(const Verdict& table, const Digest& signed_hash);  // Throws Invalid if they have another.
 
-Bytes packed(const Sections& delta);  // As one zstd frame.
-Bytes unpacked(ByteView frame);       // Throws Invalid.
+Bytes packed(const Sections& delta);                                  // As one zstd frame.
+Bytes unpacked(ByteView frame, std::size_t most_rows = kMostRelays);  // Throws Invalid.
 
 }  // namespace driftway::client

@@ -28,9 +28,10 @@ std::shared_ptr<const TableUpdate> update_to(const TableUpdate* base, Bytes tabl
   return update_between(base, rows_of(base), std::move(after), std::move(table));
 }
 
-std::shared_ptr<const TableUpdate> update_by(const TableUpdate* base, const RefreshFile& file) {
+std::shared_ptr<const TableUpdate> update_by(const TableUpdate* base, const RefreshFile& file, std::size_t rows) {
   const Verdict before = rows_of(base);
-  Verdict after = apply_span_delta(file.oldest_base ? before : Verdict{}, unpacked(file.packed));
+  const std::size_t most_rows = std::max(rows, before.relays.size());
+  Verdict after = apply_span_delta(file.oldest_base ? before : Verdict{}, unpacked(file.packed, most_rows), most_rows);
   Bytes bytes = bytes_with_hash(after, file.seal.statement.table);
   return update_between(base, before, std::move(after), std::move(bytes));
 }

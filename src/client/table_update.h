@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/refresh_file.h"
+#include "roster/entry.h"
 
 namespace driftway::client {
 
@@ -18,8 +19,10 @@ struct TableUpdate {
 // In both, `base` is null if there is no earlier table.
 std::shared_ptr<const TableUpdate> update_to(const TableUpdate* base, Bytes table);
 // Throws Invalid unless the file leads to the table that its statement names. It does not check the seal. The
-// difference is made anew, since many deltas lead to one table, and a sender could choose a long one.
-std::shared_ptr<const TableUpdate> update_by(const TableUpdate* base, const RefreshFile& file);
+// difference is made anew, since many deltas lead to one table, and a sender could choose a long one. A caller that
+// knows how many `rows` the table has spends no more on a false one than on such a table.
+std::shared_ptr<const TableUpdate> update_by(const TableUpdate* base, const RefreshFile& file,
+                                             std::size_t rows = kMostRelays);
 
 struct SealedTable {
   AggregateSeal seal;

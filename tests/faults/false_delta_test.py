@@ -6,13 +6,14 @@ import unittest
 
 from bad_mirrors_test import MOST_MEMORY_KB
 from budgets_test import count
-from known_bugs import promise
+from known_bugs import known_bug, promise
 from mirrors import MirrorsTest
 from network import PROGRAM, attempt, run
 
 ROWS = 250_000
 LARGEST, BESIDE_LARGEST = 60 << 20, 10 << 20
 MOST_FOR_ROWS_KB = 380_000  # Only their hash shows that they are false, so all must be built.
+MOST_FOR_A_SMALL_NETWORK_KB = 150_000  # A little over what the files alone can take.
 ZSTD = b"\x28\xb5\x2f\xfd"
 
 
@@ -33,7 +34,14 @@ def false_delta():
 
 
 class FalseDeltaTest(MirrorsTest):
-    def test_costs_a_client_no_more_than_any_one_false_file(self):
+    def cost_kb(self, fetch, sources, cause):
+        peak = self.folder / "peak"
+        done = attempt("time", "-q", "-f", "%M", "-o", peak, *fetch, *sources, env=self.environment)
+        print(peak.read_text(), done.stderr)
+        self.assertIn(cause, done.stderr)
+        return int(peak.read_text())
+
+    def client_and_liars(self):
         fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--state", self.folder / "state", "--all", "--from"]
         run(*fetch, self.mirror(self.last - 1), env=self.environment)
         true = self.file(f"/v1/epochs/{self.last}/bundle")
@@ -54,17 +62,23 @@ class FalseDeltaTest(MirrorsTest):
 
             return self.mirror(self.last, lie)
 
-        greedy, thrifty = liar(junk, zipped(unknown, packed)), liar(junk_that_fits, zipped(unknown, b""))
+        return fetch, liar(junk, zipped(unknown, packed)), liar(junk_that_fits, zipped(unknown, b""))
+
+    @known_bug("a-false-table-costs-as-much-as-the-largest")
+    def test_costs_a_small_networks_client_little_for_a_false_table(self):
+        fetch, _, thrifty = self.client_and_liars()
+        cost = self.cost_kb(fetch, [thrifty], "passed over")
+        promise(cost < MOST_FOR_A_SMALL_NETWORK_KB, f"it took {cost} KB")
+
+    def test_costs_a_client_no_more_than_any_one_false_file(self):
+        fetch, greedy, thrifty = self.client_and_liars()
         for name, sources, cause, most_kb in (
             ("three largest files", [greedy], "over the limit for one refresh", MOST_MEMORY_KB),
             ("all that fits", [thrifty], "bytes follow the end", MOST_FOR_ROWS_KB),
             ("one liar after another", [thrifty, greedy, thrifty], "passed over", MOST_FOR_ROWS_KB),
         ):
-            peak = self.folder / "peak"
-            done = attempt("time", "-q", "-f", "%M", "-o", peak, *fetch, *sources, env=self.environment)
-            print(name, peak.read_text(), done.stderr)
-            promise(int(peak.read_text()) < most_kb, f"{name} took {int(peak.read_text())} KB")
-            self.assertIn(cause, done.stderr)
+            cost = self.cost_kb(fetch, sources, cause)
+            promise(cost < most_kb, f"{name} took {cost} KB")
 
 
 if __name__ == "__main__":

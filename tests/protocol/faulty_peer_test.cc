@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/table_delta.h"
 #include "protocol/common/pieces.h"
 #include "protocol/protocol.h"
 #include "tests/log/chain.h"
@@ -258,12 +259,37 @@ TEST_F(FaultyPeer, WhatLinksSayOfRestartsEndsWithThem) {
   EXPECT_LT(bytes_kept_for(1000, {}, news), 200'000);
 }
 
+TEST_F(FaultyPeer, WhatOnlyOldReleasesSendClosesNoLink) {
+  start(Seconds{1});
+  const LinkId link = open({});
+  for (const std::uint8_t kind : {11, 21, 26}) give(Received{link, {kind, 1, 0, 0, 0}});
+  EXPECT_THAT(closed, IsEmpty());
+}
+
 TEST_F(FaultyPeer, PushedTablesDoNotPileUpBehindTheOneThatIsBeingChecked) {
   start();
   client::RefreshFile file;
   file.seal.statement = {.epoch = context().epoch(), .complete = true};
   file.packed.resize(kPageBytes);
   EXPECT_LT(bytes_kept_for(50, leader(), file), 6 << 20);
+}
+
+TEST_F(FaultyPeer, APushedTableIsRefusedAsSoonAsItOutgrowsTheRoster) {
+  start();
+  const Statement statement{.network = chain.network->id, .epoch = context().epoch(), .complete = true};
+  const auto seal =
+      AggregateSeal::of({statement, chain.certify(Purpose::kStatement, statement.hash())}, context().keys);
+  const auto push = [&](const Bytes& packed) {
+    const Message file = client::RefreshFile{.seal = seal, .packed = packed};
+    for (const Job& job : node->step(now, Received{open(leader()), encode(file)}).jobs) give(job());
+  };
+  Verdict table;
+  for (int row = 1000; row < 2000; ++row) table.relays.push_back({std::to_string(row)});
+  table.findings.resize(table.relays.size());
+  push(client::update_to(nullptr, encode(table))->packed);
+  EXPECT_THAT(warnings, Contains(HasSubstr("names a row that does not exist")));
+  push(client::packed({Bytes(2 << 20)}));
+  EXPECT_THAT(warnings, Contains(HasSubstr("a plausible size")));
 }
 
 TEST_F(FaultyPeer, AStrangersProofOfARestartIsCutOffUnlessItHasATrueSeal) {

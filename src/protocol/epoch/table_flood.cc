@@ -133,11 +133,12 @@ void TableFlood::check(Pushed pushed) {
   using Result = std::pair<client::SealedTable, std::optional<std::string>>;
   outbox_.run(
       *lifetime_,
-      [file = std::move(pushed.file), network = context.network->id, keys = context.keys, from, is_own, own = own_] {
+      [file = std::move(pushed.file), network = context.network->id, keys = context.keys, from, is_own, own = own_,
+       rows = context.state.roster.size()] {
         Result result{{file.seal}, {}};
         result.second = objection_to([&] {
           file.seal.check(network, keys);
-          result.first.update = is_own ? own.get() : client::update_by(from.get(), file);
+          result.first.update = is_own ? own.get() : client::update_by(from.get(), file, rows);
         });
         return result;
       },
