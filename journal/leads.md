@@ -10,15 +10,12 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 - Members with a twentieth of a core [seal very slowly](node-cpu.md#nodes-with-a-twentieth-of-a-core), and once not at all.
 - Nobody has run collectors on real nodes beside those of 0.5.0.
 - A member offers what its list names only on its newest link, and only to linked members. A leader without links to the signers then gets late reports from its neighbours alone.
-- The fuzzers' history has no genuine packed list, catalogue or tight outline, since its network is too small for them.
 - `ThinLines.LoseLittleMoreToWithheldDealingsThanToSilence` would fail on about 2 seeds of 12, so any change of the protocol can tip one of its three.
 - Colluders who jitter their answers may slow a witness's probes, or silence it, in a small network.
 - A node that restarts in the last three minutes, and has missed the end of probing, signs no report and gives no warning.
-- A key that the log's SQLite index has lost reads as absent, and not as damage. The history's file has a check for that.
-- `--recover` may fail for good if `stamp/` cannot be listed. An archive passes a verdict over for good after one failed read, and so does a rebuild of the history.
+- `--recover` may fail for good if `stamp/` cannot be listed.
 - A partner answers 128 questions an epoch, so a third start within the hour may get no answers. A restart also forgets which nonces were answered.
-- A syncing node checks one old handover again for each copy in a reply, at about 0.4 s a message. A peer's pushed table with a true seal can cost it 60 MiB and 250,000 rows.
-- The rests in `sync/ration.cc` last up to 20 minutes, where recovery is promised in two. `TimedClose` runs only after a day of uptime, which no real test has.
+- `TimedClose` runs only after a day of uptime, which no real test has.
 - After every `fcntl` had failed for 4 s, a node twice answered nothing for 25 s.
 - A restart that maintainers force may skip 32 terms, which makes every silence look that much longer to [the lapses](lapsing-places.md).
 

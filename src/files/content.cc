@@ -4,8 +4,6 @@
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 
-#include "files/whole_file.h"
-
 namespace driftway {
 namespace {
 

@@ -5,13 +5,13 @@
 #include <string>
 #include <string_view>
 
-#include "base/error.h"
+#include "files/whole_file.h"
 
 namespace driftway {
 
 // Without its byte-order mark. Throws an Error, naming `name`, at UTF-16 or a binary file such as a workbook.
 std::string_view as_text(std::string_view content, std::string_view name);
-std::string read_text_file(const std::filesystem::path& path, std::size_t most_bytes = SIZE_MAX);
+std::string read_text_file(const std::filesystem::path& path, std::size_t most_bytes = kLargestFileBytes);
 
 // Takes off each end the no-break spaces and zero-width marks that come along with pasted text, and the spaces that
 // they enclose.

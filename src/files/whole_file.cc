@@ -72,8 +72,6 @@ std::optional<fs::path> plain_file_at(const fs::path& path) {
 
 }  // namespace
 
-std::string read_file(const std::filesystem::path& path) { return read_file(path, SIZE_MAX); }
-
 std::string read_file(const std::filesystem::path& path, std::size_t most_bytes) {
   const auto allow = [&](std::size_t bytes) {
     if (bytes > most_bytes) throw Error("{} is longer than {} bytes", path.string(), most_bytes);

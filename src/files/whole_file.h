@@ -19,8 +19,9 @@ struct LockIsHeld : Error {  // Likewise, if it was stopped while it waited.
   using Error::Error;
 };
 
-std::string read_file(const std::filesystem::path& path);                          // Of the user's own.
-std::string read_file(const std::filesystem::path& path, std::size_t most_bytes);  // That somebody else wrote.
+// Above any genesis, checkpoint or state of the largest network. So a wrong file or an endless stream fills no memory.
+inline constexpr std::size_t kLargestFileBytes = 256 << 20;
+std::string read_file(const std::filesystem::path& path, std::size_t most_bytes = kLargestFileBytes);
 
 // After a crash or a power cut, the file is either as it was or all of `content`. It keeps its owner, its users'
 // access, and any links that lead to it. A pipe, a terminal or an open descriptor is written into, and never replaced.

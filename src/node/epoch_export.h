@@ -7,6 +7,8 @@
 
 namespace driftway {
 
+inline constexpr std::size_t kLargestExportBytes = 1 << 30;  // The largest network's, with decades of handovers.
+
 struct ProvenGap {
   Gap gap;
   RestartProof proof;

@@ -116,7 +116,7 @@ std::vector<Position> StudyRoster::positions() const {
 }
 
 std::string read_study_file(const std::filesystem::path& path) {
-  std::string content = read_file(path);
+  std::string content = read_file(path, SIZE_MAX);  // A day of RIPE Atlas's results has gigabytes.
   if (is_compressed(content)) throw Error("{}: it is compressed; unpack it first", path.string());
   content.erase(0, content.size() - as_text(content, path.string()).size());
   return content;

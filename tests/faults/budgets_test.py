@@ -3,6 +3,9 @@
 import contextlib
 import gzip
 import http.server
+import itertools
+import json
+import os
 import re
 import resource
 import socket
@@ -11,6 +14,8 @@ import threading
 import unittest
 from pathlib import Path
 
+import zstandard
+from greedy_peer_test import HELLO, PROGRESS, frame
 from known_bugs import promise
 from mirrors import Exchange, MirrorsTest
 from network import PATIENCE_S, PROGRAM, NetworkTest, attempt, need, run
@@ -37,6 +42,10 @@ def filled(unit, megabytes):
     return unit * (megabytes * MB // len(unit))
 
 
+def memory_kb(process, name):
+    return int(re.findall(rf"{name}:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0])
+
+
 def attempts(megabytes):
     return bytes(4 + 32) + list_of(6, megabytes)
 
@@ -56,6 +65,7 @@ class CommandsTest(MirrorsTest):
             promise(done.returncode == 1 and "more memory" not in said and "out of memory" not in said, said)
             promise(peak_kb < MOST_MEMORY_KB and sum(seconds) < MOST_CPU_S, f"it took {peak_kb} KB and {seconds} s")
             promise(len(done.stderr) < 5 * MB, f"it said {len(done.stderr)} bytes")
+        return done.stderr
 
     def hostile(self, pattern, junk, others=()):
         """It is honest but for the paths that match."""
@@ -162,11 +172,68 @@ class CommandsTest(MirrorsTest):
             path.write_bytes(body := junk())
             self.refuses(f"{command[-1]} {body[:60]}", *command, path)
 
+    def test_every_kind_of_file_when_it_is_huge_endless_or_compressed(self):
+        def file(name, content):
+            (self.folder / name).write_bytes(content)
+            return self.folder / name
+
+        os.truncate(huge := file("huge", b""), 4 * MOST_DATA_BYTES)
+        zeros = bytes(500 * MB)
+        packed = [file("gzip", gzip.compress(zeros, 1)), file("zstd", zstandard.compress(zeros))]
+        onionoo = file("onionoo", b'{"relays_published": "2020-01-01 00:00:00", "relays": []}')
+        (self.folder / "none").mkdir()
+        config, out = self.folder / "node-0/node.toml", ["--out", self.folder / "out"]
+        fetch = ["fetch", "--from", self.honest]
+        trusting = [*fetch, "--checkpoint", self.genesis, "--no-state"]
+        directory = ["directory", "--network", "trial"]
+        tor = [*directory, "--requests", self.folder / "none"]
+        found = ["genesis", "--network", "trial", "--seed", "1" * 64, *out, self.folder / "none"]
+        exports = (
+            ["recompute", "--genesis", self.genesis, "--file"],
+            ["explain", "relay-00000", "--checkpoint", self.genesis, "--file"],
+            [*found, "--old-genesis", self.genesis, "--standing-from"],
+        )
+        for command in (
+            *exports,
+            [*fetch, "--no-state", "--checkpoint"],
+            ["checkpoint", "--node", self.honest, *out, "--genesis"],
+            ["recompute", "--node", self.node_url, "--genesis"],
+            ["export", "--node", self.node_url, *out, "--genesis"],
+            ["restart", "--config", config],
+            [*directory, "--directory"],
+            [*directory, "--onionoo", onionoo, "--requests"],
+            [*tor, "--onionoo"],
+            [*tor, "--consensus"],
+            [*trusting, "--consensus"],
+            [*trusting, "--groups"],
+            ["status", "--config"],
+            ["status", "--fleet"],
+        ):
+            # An export may be longer than the cap, so a stream is read too far to fit it.
+            for junk in (huge, *packed) if command in exports else (huge, *packed, Path("/dev/zero")):
+                self.assertIn(str(junk), self.refuses(f"{command[0]} {command[-1]} {junk.name}", *command, junk))
+
+    def test_messages_from_a_peer(self):
+        settings = (self.folder / "node-0/node.toml").read_text()
+        host, port = re.findall(r'peer_listen = \["(.*):(\d+)"', settings)[0]
+        network = bytes.fromhex(json.loads(self.file("/v1/status"))["network"])
+        bomb = zstandard.compress(bytes(1000 * MB))
+        ends = [count(size) + bytes(MB - 400) for size in (MB - 400, (MB - 400) // 8, 1 << 40)]
+        ends.append(count(len(bomb)) + bomb)
+        for kind, front, end in itertools.product(range(50), (0, 4, 8, 32, 36), ends):
+            hello = HELLO + b"\x02" + network + os.urandom(40) + b"\x00"
+            junk = bytes([kind]) + bytes(front) + end
+            with socket.create_connection((host, int(port)), PATIENCE_S) as link, contextlib.suppress(ConnectionError):
+                link.sendall(frame(hello) + frame(PROGRESS + bytes(15)) + frame(junk) + struct.pack("<I", 1 << 31))
+                while link.recv(MB):  # The last length is over the limit, so the node must hang up.
+                    pass
+        counters = json.loads(self.file("/v1/status"))["counters"]
+        print(counters, memory_kb(self.node, "VmHWM"))
+        self.assertGreater(counters["invalid_messages"], 100)
+        promise(memory_kb(self.node, "VmHWM") < MOST_MEMORY_KB, "it took too much memory")
+
 
 class DirectoryServerTest(NetworkTest):
-    def memory_kb(self, node, name):
-        return int(re.findall(rf"{name}:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[0])
-
     def test_no_answer_of_one_server_ends_or_fills_a_node(self):
         node, *others = [self.machine() for _ in range(4)]
         self.make_genesis()
@@ -208,7 +275,7 @@ class DirectoryServerTest(NetworkTest):
             signed_line + filled(b"\n", 200),
         ):
             outlives(junk)
-            promise(self.memory_kb(node, "VmHWM") < MOST_MEMORY_KB, f"it took {self.memory_kb(node, 'VmHWM')} KB")
+            promise(memory_kb(node.process, "VmHWM") < MOST_MEMORY_KB, f"it took {memory_kb(node.process, 'VmHWM')} KB")
 
         epoch = node.latest()
         need(lambda: node.latest() > epoch, "another verdict")
@@ -217,7 +284,7 @@ class DirectoryServerTest(NetworkTest):
         for other in others:
             other.stop()
         outlives(b"")
-        room = self.memory_kb(node, "VmData") * 1024 + 80 * MB
+        room = memory_kb(node.process, "VmData") * 1024 + 80 * MB
         resource.prlimit(node.process.pid, resource.RLIMIT_DATA, (room, room))
         outlives(signed_line + filled(b",", 45))
 

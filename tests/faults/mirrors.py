@@ -44,7 +44,7 @@ class MirrorsTest(NetworkTest):
         shift = self.folder / "node-clock"
         shift.write_bytes(struct.pack("q", round((ended["time"] - time.time()) * 1e9)))
         back_then = {"LD_PRELOAD": str(PROGRAMS / "libdriftway_clock_shift.so"), "CLOCK_SHIFT_FILE": str(shift)}
-        node = subprocess.Popen([PROGRAM, "node", "--config", settings], env=os.environ | back_then)
+        self.node = node = subprocess.Popen([PROGRAM, "node", "--config", settings], env=os.environ | back_then)
         self.addCleanup(node.wait)
         self.addCleanup(node.kill)
 

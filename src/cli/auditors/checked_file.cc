@@ -24,7 +24,7 @@ std::shared_ptr<const Network> network_of(const EpochExport& exported, const std
 
 CheckedExport checked_file(const std::filesystem::path& file, const std::filesystem::path& checkpoint) {
   const client::Checkpoint trusted = client::read_client_file(checkpoint).checkpoint();
-  const std::string bytes = read_file(file);
+  const std::string bytes = read_file(file, kLargestExportBytes);
   try {
     CheckedExport checked{.exported = decode<EpochExport>(bytes_of(bytes))};
     const EpochExport& exported = checked.exported;

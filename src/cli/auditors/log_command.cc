@@ -9,6 +9,7 @@
 #include "frozen/format1/door.h"
 #include "log/earlier_logs.h"
 #include "node/data_folder.h"
+#include "node/epoch_export.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
@@ -68,7 +69,7 @@ void show_epoch(Epoch epoch) { tell("checked epoch {}", epoch.value); }
 
 void check_file(const LogOptions& options, const NetworkId& network, const std::function<void(ByteView)>& check) {
   const std::optional<Epoch> wanted = named_epoch(options);
-  const std::string bytes = read_file(options.file);
+  const std::string bytes = read_file(options.file, kLargestExportBytes);
   try {
     Reader start(bytes_of(bytes));  // Every export starts with its format, its network and its epoch.
     start.get<std::uint8_t>();

@@ -37,7 +37,7 @@ bool is_rehearsal(std::span<const Description> founders) {
 // The standing of every relay after the exported epoch, as if they had all just left.
 FormerRelays exported_standing(const GenesisOptions& options) {
   const std::shared_ptr<const Network> old = read_genesis_file(options.old_genesis);
-  const std::string file = read_file(options.standing_from);
+  const std::string file = read_file(options.standing_from, kLargestExportBytes);
   Outcome last;
   try {
     last = recompute(old, decode<EpochExport>(bytes_of(file)));
