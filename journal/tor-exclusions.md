@@ -39,11 +39,11 @@ These were reasoned, and not built. The counts are for 10,000 routers and a list
 
 ## After a follower has stopped
 
-Nobody then puts the exclusion back, so [a second closing](bugs/a-controller-opens-a-stopped-followers-exits.md) must stop exits and spare onions. Only the last was built.
+Nobody then puts the exclusion back, so [a second closing](bugs/a-controller-opens-a-stopped-followers-exits.md) must stop exits. We built the last row first, since it spares visits to onions. A tester found [four ways around it](bugs/streams-leave-a-hop-that-has-no-list.md), so Tor now holds every stream. [The decoys' code](tor-exclusions/decoys.patch) is kept.
 
 | Option | Why, or why not |
 |---|---|
-| Holding every stream | It is simplest, and no other option undoes it. But it holds visits to onion services too, so it is only the fallback. |
+| **Holding every stream** | It is simplest, and a reload keeps it. A follower that runs passes visits to onion services, and without one they wait. |
 | `OnionTrafficOnly` on each port | It would rewrite the user's ports, and a `TransPort` does not take it. |
 | `RejectPlaintextPorts` with every port | It passes lookups and `.exit` names. |
 | `MiddleNodes` with no router | Onion circuits have a middle too. |

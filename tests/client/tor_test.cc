@@ -152,26 +152,6 @@ TEST_F(TorChoice, ExcludesEveryOtherExitWithinItsRoomAndBesideTheUsersOwn) {
             "{ru},nick,{??}");
 }
 
-TEST_F(TorChoice, BarsItsDecoysAndEveryNamedExitButAGuardOnlyIfItMust) {
-  const auto part = [](std::string_view names) {
-    return fmt::format("${},{},${}", fingerprint('0'), names, fingerprint('F'));
-  };
-  add_router('A', "192.0.2.1", {"Guard"});
-  EXPECT_EQ(decoy_exits(consensus, "").names, "");
-  add_router('B', "192.0.2.2", {"Exit", "Guard"});
-  add_router('C', "192.0.2.3", {"Exit", "Guard", "Stable"});
-  EXPECT_EQ(decoy_exits(consensus, "").names, "$" + fingerprint('C'));
-  add_router('D', "192.0.2.4", {"Exit"});
-  const std::string mappings = fmt::format(
-      "\na.test b.test NEVER\n*.c.test *.c.test.nick.EXIT NEVER\nd.test {}.exit \"2027-01-01 00:00:00\"\ne.test "
-      "a-b.exit NEVER",
-      fingerprint('e'));
-  const DecoyExits decoys = decoy_exits(consensus, mappings);
-  EXPECT_EQ(decoys.names, "$" + fingerprint('D'));
-  EXPECT_EQ(decoys.barred, part(fmt::format("${},${},nick", fingerprint('D'), fingerprint('E'))));
-  EXPECT_EQ(users_exit_exclusions("{ru}," + decoys.barred), "{ru}");
-}
-
 TEST_F(TorChoice, TakesARouterThatIsDialledOverIpv6OnlyIfThatAddressWasTimed) {
   add_relay(fingerprint('A'), "192.0.2.1 2001:db8::1");
   add_relay(fingerprint('B'), "192.0.2.2");

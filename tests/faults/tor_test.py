@@ -220,16 +220,20 @@ class TorTest(MirrorsTest):
         try_to_stray("second")
 
     def test_a_closed_exit_hop_leaves_onion_services_and_the_users_exclusions_alone(self):
-        # With no follower, Tor cannot be started afresh.
+        # With no list, Tor cannot be started afresh.
         self.start_network(3, dict.fromkeys(range(AUTHORITIES), f"V3BandwidthsFile {self.folder / EVEN_BANDWIDTHS}\n"))
         barred = min(self.network.address_of)
         settings = f"{self.service('exits')}ExcludeExitNodes {barred}\nMapAddress pinned.example 127.0.0.1.r1.exit\n"
         tor, follower = self.followed_tor("exits", settings=settings)
         self.assertEqual(self.await_list(tor), set(self.network.address_of) - {barred})
+        self.set_clock(DAY_S)
+        need(lambda: excludes_every_exit(tor), "the hop to close")
+        need(lambda: tor.try_to_reach(self.onion_of("exits"), self.port, ""), "its own onion", 240)
+        self.assertFalse(any(tor.reaches(host, self.port, "", 3) for host in ("127.0.0.1", "pinned.example")))
         follower.terminate()
         follower.wait()
         self.assertTrue(tor.option("ExcludeExitNodes").startswith(barred))
-        need(lambda: tor.try_to_reach(self.onion_of("exits"), self.port, ""), "its own onion", 240)
+        self.network.client("visitor", "").reach(self.onion_of("exits"), self.port, "")
         self.assertFalse(any(tor.reaches(host, self.port, "", 3) for host in ("127.0.0.1", "pinned.example")))
 
     def test_exits_stay_closed_after_a_stop_though_a_controller_sets_its_own_exclusion(self):
@@ -266,11 +270,49 @@ class TorTest(MirrorsTest):
         tor, _ = tors["pinned"]
         tor.ask("RESETCONF ExcludeExitNodes")
         self.assertFalse(tor.reaches("127.0.0.1", port, "", 3))
-        self.assertEqual(tors["behind"][0].option("__LeaveStreamsUnattached"), "0", "it would hold onion streams too")
+        self.assertEqual(
+            tors["behind"][0].option("__LeaveStreamsUnattached"), "1", "the next follower opens every exit"
+        )
         self.follow("pinned", f"127.0.0.1:{tor.socks_port + 1}")
         self.assertEqual(self.await_list(tor), set(self.network.address_of))
         self.assertEqual(tor.option("ExcludeNodes"), "B" * 40)
         tor.reach("pinned.example", port, "")
+
+    def test_exits_without_a_list_stay_closed_under_a_hung_follower_and_through_a_reload(self):
+        self.start_network(1)
+        tors = {name: self.followed_tor(name) for name in ("hung", "reloaded")}
+        side_by_side(lambda name: tors[name][0].reach("127.0.0.1", self.port, ""), tors)
+        self.set_clock(DAY_S)
+
+        def leaks(name):
+            tor, follower = tors[name]
+            need(lambda: excludes_every_exit(tor), "the hop to close")
+            if name == "hung":
+                follower.send_signal(signal.SIGSTOP)
+            else:
+                follower.terminate()
+                follower.wait()
+            with ThreadPoolExecutor(STREAMS) as pool:
+                waiting = [pool.submit(tor.reaches, "127.0.0.1", self.port, str(user), 20) for user in range(STREAMS)]
+                need(lambda: tor.ask("GETINFO stream-status").count("127.0.0.1:") >= STREAMS, "the streams to wait")
+                torrc = tor.folder.with_suffix(".torrc")
+                torrc.write_text(f"ExcludeExitNodes accept 127.0.0.0/8\n{torrc.read_text()}")
+                tor.ask(f"SETCONF ExcludeExitNodes={'A' * 40}" if name == "hung" else "SIGNAL RELOAD")
+                return any(each.result() for each in waiting)
+
+        self.assertEqual(side_by_side(leaks, tors), [False, False])
+
+    def test_a_follower_for_middles_takes_no_tor_that_has_kept_full_descriptors(self):
+        self.start_network(1)
+        tor = self.network.client("middle", line := "FetchUselessDescriptors 1\n")
+        need(lambda: "\nrouter " in tor.ask("GETINFO desc/all-recent"), "a descriptor")
+        self.follow("middle", f"127.0.0.1:{tor.socks_port + 1}", "--hop", "middle")
+        self.await_words("middle", "valid until")
+        torrc = tor.folder.with_suffix(".torrc")
+        torrc.write_text(f"{torrc.read_text().replace(line, '')}%include {self.folder}/middle.conf\n")
+        tor.ask("SIGNAL RELOAD")
+        self.await_words("middle", "it has full descriptors")
+        self.assertIn(CLOSED, tor.option("MiddleNodes"))
 
     @known_bug("a-controller-can-undo-both-closings")
     def test_exits_stay_closed_after_a_stop_though_a_controller_replaces_two_options(self):
@@ -279,7 +321,7 @@ class TorTest(MirrorsTest):
         tor.reach("127.0.0.1", self.port, "")
         follower.terminate()
         follower.wait()
-        self.assertIn("250 OK\n250 OK", tor.ask(f"SETCONF ExcludeExitNodes={'A' * 40} ExcludeNodes={'A' * 40}"))
+        self.assertIn("250 OK\n250 OK", tor.ask(f"SETCONF ExcludeExitNodes={'A' * 40} __LeaveStreamsUnattached=0"))
         promise(not until(lambda: tor.try_to_reach("127.0.0.1", self.port, ""), 300), "a stream left with no list")
 
     @known_bug("a-broken-tunnel-keeps-tors-list")

@@ -21,6 +21,7 @@ constexpr std::size_t kLongestUsersExclusionsBytes = 600'000;  // The longest li
 constexpr Seconds kGraceAfterExpiry{5};
 constexpr Seconds kLongestTimer{600};  // It stands still while the machine sleeps, or waking up would kill.
 constexpr Milliseconds kBetweenLooksAtChild{100};
+constexpr const char* kEvents = "SETEVENTS CIRC CIRC_MINOR CONF_CHANGED NEWCONSENSUS NOTICE";
 constexpr int kStatusAfterSignal = 128;  // Plus the signal, as in a shell.
 
 // Tor saves a value that starts with a space as it is, and reads it back without the space. This one then starts with a
@@ -82,12 +83,6 @@ std::string unused_onion() {
   return name;
 }
 
-// With full descriptors, a relay is the exit for its own address. Empty unless a line gives Tor those.
-std::string_view line_for_full_descriptors(TorControl& tor) {
-  if (tor.option("UseMicrodescriptors") == "0") return "UseMicrodescriptors 0";
-  return tor.option("FetchUselessDescriptors") == "1" ? "FetchUselessDescriptors 1" : "";
-}
-
 // For a stream that has a particular exit, Tor adds that to an unused circuit, whose last hop so becomes a middle. No
 // option stops that, and a follower that hangs could not.
 void check_names_no_exit(TorControl& tor) {
@@ -96,8 +91,22 @@ void check_names_no_exit(TorControl& tor) {
   };
   if (boost::icontains(tor.option("MapAddress") + ",", ".exit,")) refuse("MapAddress ... .exit");
   if (!tor.option("TrackHostExits").empty()) refuse("TrackHostExits");
-  if (const std::string_view line = line_for_full_descriptors(tor); !line.empty()) refuse(line);
+  if (tor.option("UseMicrodescriptors") == "0") refuse("UseMicrodescriptors 0");
+  if (tor.option("FetchUselessDescriptors") == "1") refuse("FetchUselessDescriptors 1");
 }
+
+// A relay whose full descriptor Tor has is the exit for its own address. Tor keeps those that it once fetched.
+void check_has_no_full_descriptor(TorControl& tor, const TorConsensus& consensus) {
+  const auto has_it = [&](const TorRouter& router) { return tor.info("desc/id/" + router.fingerprint).has_value(); };
+  if (std::ranges::any_of(consensus.routers, has_it)) {
+    throw Error(
+        "it has full descriptors, with which it may take a middle from outside the list. Use a Tor that is no relay. "
+        "Stop it, delete `cached-descriptors*` in its data folder, and start it again");
+  }
+}
+
+// HOST:PORT
+bool is_onion(std::string_view target) { return boost::iends_with(target.substr(0, target.rfind(':')), ".onion"); }
 
 }  // namespace
 
@@ -181,8 +190,7 @@ void OwnedTor::take_over() {
   if (hop_ != Hop::kExit && present != closed_.back().second) {
     tell("Tor's torrc has {} after the %include. Remove it, or Tor uses those relays while no follower runs", option);
   }
-  tor_->order(
-      fmt::format("SETEVENTS CIRC CIRC_MINOR CONF_CHANGED NEWCONSENSUS NOTICE{}", own_user_.empty() ? "" : " STREAM"));
+  tor_->order(kEvents);
   look();
   enforce();
   last_failure_.clear();
@@ -202,9 +210,9 @@ void OwnedTor::let_go() {
   list_ = {};
   try {
     if (std::exchange(is_owned_, false)) {
+      if (hop_ == Hop::kExit && !closed_.empty()) hold_streams();
       set_hop(closed_);
       close_unlisted_circuits();
-      if (hop_ == Hop::kExit && !closed_.empty()) close_exits_twice();
       tor_->order("DROPOWNERSHIP");
     }
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): Tor is gone, or exits at the next line.
@@ -216,23 +224,18 @@ void OwnedTor::let_go() {
   view_.reset();
 }
 
-// No follower will put ExcludeExitNodes back if a controller replaces it. Where decoys would not do, Tor holds every
-// stream, as it does after a reload. A relay has full descriptors too.
-void OwnedTor::close_exits_twice() {
-  const bool may_take_any = !view_ || !line_for_full_descriptors(*tor_).empty() || tor_->info("fingerprint");
-  const client::DecoyExits decoys =
-      may_take_any ? client::DecoyExits{}
-                   : client::decoy_exits(view_->consensus, tor_->info("address-mappings/all").value_or(""));
-  if (decoys.names.empty()) return set({{kHoldsStreams, "1"}});
-  const auto [option, nobody] = client::tor_settings(hop_).back();
-  set_hop({{client::kExcludedRouters, decoys.barred},
-           {option, fmt::format("{},{},{}", nobody, decoys.names, options_.mark())}});
-  if (!own_user_.empty()) set({{kHoldsStreams, "0"}});
+// This closes the hop a second time, in case a controller or a reload replaces ExcludeExitNodes. It does not reach the
+// streams that have already passed, and wait for a circuit.
+void OwnedTor::hold_streams() {
+  const bool has_passed_some = !own_user_.empty() || tor_->option(kHoldsStreams) != "1";
+  set({{kHoldsStreams, "1"}});
+  if (has_passed_some) order_strangers("CLOSESTREAM {} 1");
 }
 
 void OwnedTor::look() {
   view_ = TorView::of(*tor_, hop_);
   ++changes_;
+  if (hop_ == Hop::kMiddle && view_) check_has_no_full_descriptor(*tor_, view_->consensus);
 }
 
 void OwnedTor::enforce() {
@@ -253,12 +256,8 @@ void OwnedTor::enforce() {
   }
   const bool is_new = present != settings.back().second;
   if (is_open || is_behind) settings.push_back(kSpoilerOfSavedFiles);  // It stays, since other followers may need it.
-  if (hop_ == Hop::kExit) {                                            // A follower that stopped may have left decoys.
-    const std::string barred = tor_->option(client::kExcludedRouters);
-    if (barred != client::users_exit_exclusions(barred)) settings.emplace_back(client::kExcludedRouters, "");
-  }
-  // The fragment holds every stream, in case something has replaced its exclusion. This puts that back.
-  if (hop_ == Hop::kExit) settings.emplace_back(kHoldsStreams, is_behind ? "1" : "0");
+  const bool holds_streams = hop_ == Hop::kExit && (is_behind || !is_open);
+  if (hop_ == Hop::kExit) settings.emplace_back(kHoldsStreams, holds_streams ? "1" : "0");
   if (hop_ == Hop::kEntry && view_ && !view_->limits.dials_ipv6) settings.emplace_back("ClientUseIPv6", "0");
   // A conflux set that is half built when the list changes goes on to its old exit. But a relay needs conflux for
   // others, and only builds sets of its own as spare circuits. A spare's last hop, which may be any router, can also
@@ -268,11 +267,12 @@ void OwnedTor::enforce() {
   if (predicts_circuits_ && hop_ == Hop::kExit) settings.emplace_back("ConfluxEnabled", "0");
 
   if (is_open) set_timer();
-  if (is_behind && !is_open) order_strangers("CLOSESTREAM {} 1");  // Some have passed, and would now take any exit.
+  tor_->order(fmt::format("{}{}", kEvents, holds_streams ? " STREAM" : ""));
+  if (holds_streams && !is_open) hold_streams();
   set_hop(settings);
   if (is_new || !serves_only_follower()) close_unlisted_circuits();
   if (is_new && (is_open || is_behind) && tor_->info("status/enough-dir-info") == "0") make_tor_look_again();
-  if (hop_ == Hop::kExit && !serves_only_follower()) order_strangers("ATTACHSTREAM {} 0");
+  if (hop_ == Hop::kExit && !serves_only_follower()) order_strangers("ATTACHSTREAM {} 0", !is_open);
 }
 
 // Tor remembers that it could build no path while the hop was closed, until its next consensus or reload. So it gets a
@@ -294,7 +294,7 @@ void OwnedTor::set(const client::TorSettings& settings) {
 // The user's own exclusions stay, and come first.
 void OwnedTor::set_hop(client::TorSettings settings) {
   for (auto& [option, value] : settings) {
-    if (option != client::kExcludedExits && option != client::kExcludedRouters) continue;
+    if (option != client::kExcludedExits) continue;
     const std::string users = client::users_exit_exclusions(tor_->option(option));
     value = fmt::format("{}{}{}", users, users.empty() || value.empty() ? "" : ",", value);
   }
@@ -335,23 +335,24 @@ void OwnedTor::on_circuit(const std::string& event) {
 }
 
 // For each stream of another program's that has no circuit yet. A line is: ID STATUS CIRCUIT TARGET
-void OwnedTor::order_strangers(fmt::format_string<const std::string&> command) {
+void OwnedTor::order_strangers(fmt::format_string<const std::string&> command, bool only_to_onions) {
   for (const std::string& stream : parts_of(tor_->info("stream-status").value_or(""), "\n")) {
     const std::vector<std::string> words = parts_of(stream, " ");
-    if (words.size() < 3 || words[2] != "0" || own_streams_.contains(words[0])) continue;
-    tor_->attempt(fmt::format(command, words[0]));
+    if (words.size() < 4 || words[2] != "0" || own_streams_.contains(words[0])) continue;
+    if (!only_to_onions || is_onion(words[3])) tor_->attempt(fmt::format(command, words[0]));
   }
 }
 
-// STREAM ID STATUS ...
+// STREAM ID STATUS CIRCUIT TARGET ...
 void OwnedTor::on_stream(const std::string& event) {
   const std::vector<std::string> words = parts_of(event, " ");
-  if (words.size() < 3) return;
+  if (words.size() < 5) return;
   if (words[2] == "CLOSED") own_streams_.erase(words[1]);
   if (words[2] != "CONTROLLER_WAIT") return;
-  const bool is_own = event.contains(own_user_);
+  const bool is_own = !own_user_.empty() && event.contains(own_user_);
   if (is_own) own_streams_.insert(words[1]);
-  if (is_own || has_list()) tor_->attempt(fmt::format("ATTACHSTREAM {} 0", words[1]));
+  const bool needs_no_exit = own_user_.empty() && is_onion(words[4]);
+  if (is_own || has_list() || needs_no_exit) tor_->attempt(fmt::format("ATTACHSTREAM {} 0", words[1]));
 }
 
 // Without spare circuits Tor builds none by itself, but it ends its start and opens its onion services only after one.

@@ -7,6 +7,9 @@
 // - While Tor has a list, a timer of the kernel's is set to kill this process, and so close that connection, just after
 //   the expiry. Only a process that still runs can put it off.
 //
+// While exits have no list, Tor also holds every stream, so that no one option opens them. A follower that runs passes
+// those to onion services.
+//
 // Tor's options keep each hop that Tor picks to the list. Any circuit that is still built around it, as by another
 // controller, is closed and reported.
 #pragma once
@@ -43,7 +46,7 @@ class OwnedTor {
   void take_over();
   [[noreturn]] void undo_saving();
   void let_go();
-  void close_exits_twice();
+  void hold_streams();
   void look();
   void enforce();
   void make_tor_look_again();
@@ -53,7 +56,7 @@ class OwnedTor {
   bool close_circuit(const std::string& circuit);
   void on_circuit(const std::string& event);
   void close_unlisted_circuits();
-  void order_strangers(fmt::format_string<const std::string&> command);
+  void order_strangers(fmt::format_string<const std::string&> command, bool only_to_onions = false);
   void on_stream(const std::string& event);
   void start_first_circuit();
   void set_timer();

@@ -13,8 +13,6 @@ namespace {
 constexpr std::string_view kPartStart = "$0000000000000000000000000000000000000000";
 constexpr std::string_view kPartEnd = "$FFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFF";
 constexpr std::string_view kAllOthers = ",0.0.0.0/0";  // Every router has an IPv4 address.
-constexpr std::size_t kMostDecoys = 8;                 // Onion circuits stop once all have left the consensus.
-constexpr std::size_t kLongestNickname = 19;
 
 std::vector<std::string> items_of(std::string_view value) {
   std::vector<std::string> items;
@@ -102,18 +100,6 @@ bool accept_address(const std::vector<AddressPattern>& patterns, const std::opti
   return first == patterns.end() ? otherwise : first->accepts;
 }
 
-// Of a line FROM TO EXPIRY, whose TO may be HOST.ROUTER.exit. As ExcludeNodes takes it.
-std::optional<std::string> exit_named_in(const std::string& mapping) {
-  std::vector<std::string> words;
-  boost::split(words, mapping, boost::is_space());
-  if (words.size() < 2 || !boost::iends_with(words[1], ".exit")) return std::nullopt;
-  const std::string target = words[1].substr(0, words[1].rfind('.'));
-  const std::string name = target.substr(target.rfind('.') + 1);
-  if (const auto fingerprint = tor_fingerprint(name)) return "$" + *fingerprint;
-  const bool is_nickname = !name.empty() && name.size() <= kLongestNickname && boost::all(name, boost::is_alnum());
-  return is_nickname ? std::optional(name) : std::nullopt;
-}
-
 }  // namespace
 
 std::set<std::string> routers_named_in(std::string_view value, const TorConsensus& consensus,
@@ -185,28 +171,6 @@ bool lets_an_exit_pass(std::string_view value) { return value.contains("accept "
 
 bool let_same_exits_pass(std::string_view part, std::string_view other) {
   return part.substr(0, part.find(kAllOthers)) == other.substr(0, other.find(kAllOthers));
-}
-
-// To bar its guard would make Tor take another, so a Guard is a decoy only if every exit is one.
-DecoyExits decoy_exits(const TorConsensus& consensus, std::string_view mappings) {
-  const auto is = [](const TorRouter* router, const char* flag) {
-    return std::ranges::count(router->flags, flag) != 0;
-  };
-  std::vector<const TorRouter*> exits;
-  for (const TorRouter& router : consensus.routers) {
-    if (is(&router, "Exit") && is(&router, "Running")) exits.push_back(&router);
-  }
-  std::ranges::stable_sort(exits, {},
-                           [&](const TorRouter* each) { return std::pair(is(each, "Guard"), !is(each, "Stable")); });
-  std::set<std::string> names;
-  for (const TorRouter* router : std::views::take(exits, kMostDecoys)) {
-    if (names.empty() || !is(router, "Guard")) names.insert("$" + router->fingerprint);
-  }
-  const std::string decoys = boost::join(names, ",");
-  for (const auto line : std::views::split(mappings, '\n')) {
-    if (const auto name = exit_named_in({line.begin(), line.end()})) names.insert(*name);
-  }
-  return {decoys, fmt::format("{},{},{}", kPartStart, boost::join(names, ","), kPartEnd)};
 }
 
 }  // namespace driftway::client

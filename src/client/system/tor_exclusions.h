@@ -36,13 +36,4 @@ std::string excluding_all_exits_but(std::span<const TorRouter* const> listed, co
 bool lets_an_exit_pass(std::string_view value);  // Then nothing that follows it can close the hop.
 bool let_same_exits_pass(std::string_view part, std::string_view other);
 
-// A second way to close the exit hop, which outlasts any change of ExcludeExitNodes. ExitNodes must name real exits, or
-// Tor builds no onion circuit either. So it names a few decoys, and ExcludeNodes bars those and each `.exit` name.
-struct DecoyExits {
-  std::string names;   // For ExitNodes. Empty if the consensus has no exit.
-  std::string barred;  // The part for ExcludeNodes.
-};
-// `mappings` are the lines of Tor's address-mappings.
-DecoyExits decoy_exits(const TorConsensus& consensus, std::string_view mappings);
-
 }  // namespace driftway::client
