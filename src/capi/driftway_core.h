@@ -152,7 +152,8 @@ int driftway_check_direct(driftway_client* client, const char* url, const char* 
 
 /* A REFRESH, STEP BY STEP. Begin it, and call driftway_step until that fails or says DRIFTWAY_DONE. The client draws
  * the mirrors, asks a second beside a slow one, gives up on those that stall, and renews a checkpoint that is too old.
- * Meanwhile it can choose and save. To begin, load, resume or configure abandons the refresh: drop its downloads. */
+ * Meanwhile it can save, and choose from the verdict that it had before. To begin, load, resume or configure abandons
+ * the refresh: drop its downloads. */
 int driftway_begin_refresh(driftway_client* client, const uint8_t* entropy);
 
 /* `steady_ms` is from any clock that is never set. `action` lasts until the next step. The last step succeeds if the

@@ -166,6 +166,19 @@ TEST_F(StepsTest, TakesWhatASourceHoldsInAStall) {
   EXPECT_EQ(passed, 0ms);
 }
 
+// The caller saves only after the last step, so a run that ended here could next be set back.
+TEST_F(StepsTest, ChoosesFromNoVerdictThatARefreshUnderWayHasFound) {
+  passed = 1h;  // The mirror's verdict is valid, and no longer current.
+  const std::int64_t now = (chain.network->genesis.first_close + 2h + 30s).time_since_epoch() / 1s;
+  driftway_summary summary{};
+  for (begin({"honest", "silent"}); step() == DRIFTWAY_OK && action->kind != DRIFTWAY_DONE;) {
+    ASSERT_EQ(driftway_summarize(client, now, &summary), DRIFTWAY_NO_VERDICT);
+    if (action->kind == DRIFTWAY_GET) answer(action->download, action->url);
+    passed += Milliseconds{action->wait_ms};
+  }
+  EXPECT_EQ(driftway_summarize(client, now, &summary), DRIFTWAY_OK);
+}
+
 TEST_F(StepsTest, IgnoresAnswersToAnAbandonedRefreshAndRefusesStepsWithoutOne) {
   EXPECT_EQ(step(), DRIFTWAY_BAD_ARGUMENT);
   EXPECT_EQ(driftway_begin_refresh(client, nullptr), DRIFTWAY_BAD_ARGUMENT);

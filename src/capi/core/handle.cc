@@ -52,8 +52,9 @@ client::Client& driftway_client::loaded() {
 }
 
 std::shared_ptr<const client::Snapshot> driftway_client::snapshot(WallTime now) {
-  loaded().check_is_valid(now);
-  if (!decoded || decoded->statement != *client->statement()) decoded = client->snapshot_of(client->table());
+  const client::Client& shown = steps ? steps->before : loaded();
+  shown.check_is_valid(now);
+  if (!decoded || decoded->statement != *shown.statement()) decoded = shown.snapshot_of(shown.table());
   return decoded;
 }
 
@@ -150,12 +151,12 @@ int driftway_save(driftway_client* client, driftway_bytes* state) {
 
 int driftway_begin_refresh(driftway_client* client, const uint8_t* entropy) {
   return client->guarded([&] {
-    client->loaded();
+    const client::Client& present = client->loaded();
     client->begin_refresh();
     const ClientSettings& settings = client->settings;
     const Milliseconds usual_wait = settings.is_proxied ? kUsualProxyWait : kUsualDirectWait;
-    client->steps =
-        std::make_unique<Steps>(random_of(entropy, "client"), client->last_download, usual_wait, settings.patience);
+    client->steps = std::make_unique<Steps>(present, random_of(entropy, "client"), client->last_download, usual_wait,
+                                            settings.patience);
   });
 }
 

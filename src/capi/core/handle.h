@@ -19,9 +19,11 @@ struct ClientSettings {  // As driftway_configure takes them.
 
 // A refresh that the caller drives.
 struct Steps {
-  Steps(const Random& its_random, std::uint32_t& last_download, Milliseconds usual_wait, Milliseconds patience)
-      : random(its_random), transport(last_download, usual_wait, patience) {}
+  Steps(client::Client present, const Random& its_random, std::uint32_t& last_download, Milliseconds usual_wait,
+        Milliseconds patience)
+      : before(std::move(present)), random(its_random), transport(last_download, usual_wait, patience) {}
 
+  client::Client before;  // Choices meanwhile come from this, since the caller saves a new verdict only afterwards.
   Random random;
   client::SteppedTransport transport;
   WallTime now;
