@@ -4,12 +4,15 @@
  *   cc verified_relays.c $(pkg-config --cflags --libs driftway-audit) -o verified_relays
  *   ./verified_relays checkpoint.bin IS
  */
-#define _POSIX_C_SOURCE 200809L
+#define _XOPEN_SOURCE 700
 #include <driftway_audit.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -24,10 +27,15 @@ static driftway_bytes read_file(const char* path) {
   return bytes;
 }
 
-/* Through a draft, so that a full disk or a crash leaves the old file whole. */
-static int replace_file(const char* path, const char* draft, driftway_bytes bytes) {
+/* Through a draft, so that a full disk or a crash leaves the old file whole. A link to it stays. */
+static int replace_file(const char* path, driftway_bytes bytes) {
+  char target[PATH_MAX], draft[PATH_MAX + sizeof ".draft"];
+  if (realpath(path, target) != NULL) path = target;
+  snprintf(draft, sizeof draft, "%s.draft", path);
   FILE* file = fopen(draft, "wb");
   if (file == NULL) return 1;
+  struct stat old;
+  if (stat(path, &old) == 0) fchmod(fileno(file), old.st_mode);
   const int written = fwrite(bytes.data, 1, bytes.size, file) == bytes.size && !fflush(file) && !fsync(fileno(file));
   if (fclose(file) == 0 && written) return rename(draft, path);
   return 1;
@@ -61,9 +69,8 @@ static int step_aside_for_other_networks(driftway_client* client, char path[FILE
 
 static int run(driftway_client* client, const char* checkpoint, const char* country, const char* const* urls,
                size_t url_count) {
-  char state_path[FILENAME_MAX], draft_path[FILENAME_MAX], lock_path[FILENAME_MAX];
+  char state_path[FILENAME_MAX], lock_path[FILENAME_MAX];
   snprintf(state_path, sizeof state_path, "%s.state", checkpoint);
-  snprintf(draft_path, sizeof draft_path, "%s.draft", checkpoint);
   snprintf(lock_path, sizeof lock_path, "%s.lock", checkpoint);
 
   const driftway_bytes trusted = read_file(checkpoint);
@@ -87,7 +94,7 @@ static int run(driftway_client* client, const char* checkpoint, const char* coun
   /* Also after a failure, which may have shown that the clock is slow. */
   driftway_bytes state;
   if (driftway_save(client, &state)) return report(state_path, driftway_error(client));
-  if (replace_file(state_path, draft_path, state)) return report(state_path, strerror(errno));
+  if (replace_file(state_path, state)) return report(state_path, strerror(errno));
   if (failed) return 1;
   const driftway_filter filter = {.countries = country};
   if (driftway_select(client, &filter, time(NULL), print_relay, NULL)) return report(country, driftway_error(client));

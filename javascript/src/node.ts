@@ -1,7 +1,7 @@
 // The package in Node.
 import { randomUUID } from "node:crypto";
-import { closeSync, fsyncSync, mkdirSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { dirname } from "node:path";
+import * as fs from "node:fs";
+import { dirname, resolve } from "node:path";
 import { Client, type Options, type Store } from "./client.js";
 import { refusingStackedCodings } from "./codings.js";
 
@@ -9,36 +9,47 @@ export * from "./common.js";
 
 function keptAt(path: string): Uint8Array | undefined {
   try {
-    return readFileSync(path);
+    return fs.readFileSync(path);
   } catch (error) {
     if ((error as NodeJS.ErrnoException).code === "ENOENT") return undefined;
     throw error;
   }
 }
 
-function keepAt(path: string, state?: Uint8Array): void {
+/** The file, present or not, that links lead to. Reading it has shown that the system follows them. */
+function targetOf(path: string): string {
+  if (!fs.lstatSync(path, { throwIfNoEntry: false })?.isSymbolicLink()) return path;
+  return targetOf(resolve(fs.realpathSync(dirname(path)), fs.readlinkSync(path)));
+}
+
+/** The file keeps its owner, its mode and any links to it. */
+function keepAt(named: string, state?: Uint8Array): void {
   if (!state) return;
+  const path = targetOf(named);
+  const old = fs.statSync(path, { throwIfNoEntry: false });
   const draft = `${path}.${randomUUID()}`;
-  mkdirSync(dirname(path), { recursive: true, mode: 0o700 });
+  fs.mkdirSync(dirname(path), { recursive: true, mode: 0o700 });
   try {
-    writeFileSync(draft, state, { mode: 0o600, flush: true });
-    renameSync(draft, path);
+    fs.writeFileSync(draft, state, { mode: 0o600, flush: true });
+    if (old) fs.chmodSync(draft, old.mode);
+    if (old && process.getuid?.() === 0) fs.chownSync(draft, old.uid, old.gid);
+    fs.renameSync(draft, path);
   } finally {
-    rmSync(draft, { force: true });
+    fs.rmSync(draft, { force: true });
   }
   if (process.platform === "win32") return; // It syncs no folder.
   // Or after a power cut the name could be the older state's again.
-  const folder = openSync(dirname(path), "r");
+  const folder = fs.openSync(dirname(path), "r");
   try {
-    fsyncSync(folder);
+    fs.fsyncSync(folder);
   } finally {
-    closeSync(folder);
+    fs.closeSync(folder);
   }
 }
 
 /** It never waits, so no other client of this process comes between the reading and the writing. */
 const storeAt = (path: string): Store => ({
-  update: (change, suffix) => new Promise((resolve) => resolve(keepAt(path + suffix, change(keptAt(path + suffix))))),
+  update: (change, suffix) => new Promise((done) => done(keepAt(path + suffix, change(keptAt(path + suffix))))),
 });
 
 const environment = (): string[] => Object.entries(process.env).map(([name, value]) => `${name}=${value}`);

@@ -191,6 +191,16 @@ class Interfaces(MirrorsTest):
         self.set_clock(self.only_last_is_valid)
         self.lists(GONE)
 
+    def state_is_a_link_to_lasting_storage(self):
+        link, lasting = self.checkpoint.with_suffix(".state"), self.checkpoint.with_name("lasting")
+        if self.interface.endswith("library"):  # The example in C follows only a link to a file that exists.
+            self.audit("fetch", "--checkpoint", self.genesis, "--state", lasting, "--from", self.honest)
+        link.symlink_to(lasting.name)
+        self.lists(self.honest)
+        lasting.chmod(0o640)
+        self.lists(self.honest)
+        self.assertEqual((link.is_symlink(), lasting.stat().st_mode & 0o777), (True, 0o640))
+
     def test_every_case_on_every_interface(self):
         cases = self.cases()
         plays = {name: functools.partial(self.check, *case) for name, case in cases.items()}
@@ -202,11 +212,13 @@ class Interfaces(MirrorsTest):
             self.answer_is_from_before_a_suspend,
             self.mirror_offers_an_older_verdict,
             self.slower_run_shares_the_state,
+            self.state_is_a_link_to_lasting_storage,
         ):
             plays[story.__name__] = story
         # A browser takes the proxy that its user has set, and each run has a browser of its own.
         not_in_browser = {name for name, (_, variables, *_) in cases.items() if variables}
         not_in_browser |= {ONION_CASE, self.slower_run_shares_the_state.__name__}
+        not_in_browser |= {self.state_is_a_link_to_lasting_storage.__name__}
 
         for place, (interface, program) in enumerate(programs(self).items()):
             self.interface, self.program = interface, program
