@@ -150,6 +150,13 @@ UpdateLock::~UpdateLock() {
   std::fclose(file_);
 }
 
+std::vector<fs::path> entries_of(const fs::path& folder) try {
+  if (!fs::is_directory(folder)) return {};
+  return {fs::directory_iterator(folder), {}};
+} catch (const fs::filesystem_error& failure) {
+  throw Error("cannot list {}: {}", folder.string(), failure.code().message());
+}
+
 void make_folder(const fs::path& folder) {
   std::error_code failure;
   fs::create_directories(folder, failure);

@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 
@@ -46,6 +47,9 @@ void write_notice(std::string_view content);  // To standard error. If that fail
 void write_output(std::string_view content);  // To standard output, flushed.
 // To standard output, unless that is where the file went.
 void write_summary_of(const std::filesystem::path& written, std::string_view content);
+
+// None if there is no such folder. One that cannot be read never passes for empty.
+std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder);
 
 void make_folder(const std::filesystem::path& folder);   // And those above it, unless they exist.
 void sync_folder_of(const std::filesystem::path& path);  // So that a new file survives a power cut.

@@ -233,6 +233,23 @@ class FleetTest(NetworkTest):
         self.assertEqual(backup.read_text(), (self.folder / "nodes/b/keys/r2.key").read_text())
         self.assertEqual([each.name for each in own_name.with_name("keys").iterdir()], ["r0.key"])
 
+    def test_a_failed_read_never_passes_for_an_absent_machine_or_key(self):
+        inventory, nodes = self.folder / "fleet.csv", self.folder / "nodes"
+        init = [PROGRAM, "init", "--fleet", inventory, "--dir", nodes, "--network", "trial", "--force"]
+        rows = "machine,id,address,country,lat,lon\na,r0,192.0.2.1,DE,50.1,8.7\n{},DE,50.1,8.7\n"
+        inventory.write_text(rows.format("c,r1,192.0.2.3"))
+        run(*init)
+        key = (nodes / "c/keys/r1.key").read_text()
+        inventory.write_text(rows.format("d,r1,192.0.2.4"))
+        for fault in (
+            ["-P", nodes / "c/node.toml", "-P", nodes / "c/keys", "-e", "inject=all:error=EIO"],
+            ["-P", nodes, "-e", "inject=getdents64:error=EIO:when=1"],
+        ):
+            done = attempt("strace", "-o", "/dev/null", *fault, *init)
+            self.assertEqual((done.returncode, "Input/output error" in done.stderr), (1, True), done.stderr)
+        run(*init)
+        self.assertEqual([(each.parts[-3], each.read_text()) for each in nodes.glob("*/keys/r1.key")], [("d", key)])
+
     def test_a_stall_is_told_and_so_is_its_end(self):
         machines = self.launch_fleet(4, 1, "--valid-epochs", 1000, epoch_seconds=4)
         watch = self.start_watch("n1r0")

@@ -59,6 +59,14 @@ class WatchTest(NetworkTest):
                     self.assertEqual(self.events("--state", state), ["forgot"] * (name == "watch.json") + ["lost"])
                     self.assertEqual(self.events("--state", state), [])
 
+    def test_a_failed_read_costs_it_no_record(self):
+        self.launch(5, epoch_seconds=4)
+        self.await_finding("verified")
+        state = ["--state", self.folder / "state"]
+        self.assertEqual(self.events(*state), [])
+        failing = ["strace", "-o", "/dev/null", "-P", state[1] / "watch.json", "-e", "inject=read:error=EIO:when=1..2"]
+        self.assertEqual(run(*failing, *self.once(*state)), "")
+
     def test_it_goes_on_from_its_state_if_its_checkpoint_is_gone_at_a_restart(self):
         self.launch(5, epoch_seconds=4)
         self.await_finding("verified")

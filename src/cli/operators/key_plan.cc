@@ -46,11 +46,10 @@ std::vector<fs::path> files_that_may_be_keys(const fs::path& folder) {
   constexpr std::size_t kMostThatAnEditorAdds = 8;
   std::vector<fs::path> files;
   for (const fs::path place : {"", "keys"}) {
-    std::error_code absent;
-    for (const auto& entry : fs::directory_iterator(folder / place, absent)) {
-      const std::uintmax_t size = entry.file_size(absent);
-      if (entry.path().extension() == ".key" || (size >= kDigits && size <= kDigits + kMostThatAnEditorAdds)) {
-        files.push_back(place / entry.path().filename());
+    for (const fs::path& file : entries_of(folder / place)) {
+      const std::uintmax_t size = fs::is_regular_file(file) ? fs::file_size(file) : 0;
+      if (file.extension() == ".key" || (size >= kDigits && size <= kDigits + kMostThatAnEditorAdds)) {
+        files.push_back(place / file.filename());
       }
     }
   }
@@ -69,9 +68,9 @@ KeyPlan::KeyPlan(const InitOptions& options, std::span<const NodePlan> plans, co
       named_.insert(in_full(plan.folder, relay.key_file));
     }
   }
-  if (std::error_code absent; options.makes_whole_fleet()) {
-    for (const fs::path& folder : fs::directory_iterator(options.folder, absent)) {
-      for (const fs::path& file : fs::directory_iterator(folder / "keys", absent)) {
+  if (options.makes_whole_fleet()) {
+    for (const fs::path& folder : entries_of(options.folder)) {
+      for (const fs::path& file : entries_of(folder / "keys")) {
         folders_with_["keys" / file.filename()].push_back(folder);
       }
     }
@@ -154,8 +153,8 @@ void KeyPlan::note_old_copies(const NodePlan& plan, const RelayConfig& relay) {
   const auto note = [&](const fs::path& folder, const fs::path& file) {
     const fs::path copy = in_full(folder, file);
     const bool is_inside = copy.string().starts_with(in_full(folder, "").string());
-    if (std::error_code absent; is_inside && !needed_.contains(copy) && !fs::equivalent(copy, own, absent) &&
-                                is_the_same(read_key_file(copy))) {
+    if (is_inside && !needed_.contains(copy) && !(fs::exists(own) && fs::equivalent(copy, own)) &&
+        is_the_same(read_key_file(copy))) {
       old_copies_.insert(copy);
       const fs::path link = in_full(folder, link_to_old_file(id));
       if (copy != in_full(folder, usual_key_file(id)) && copy != link) links_[link] = copy;

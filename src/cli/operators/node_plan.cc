@@ -5,6 +5,7 @@
 #include "base/loopback.h"
 #include "cli/operators/bindings.h"
 #include "explain/relay_health.h"
+#include "files/whole_file.h"
 #include "http/client/url_text.h"
 
 namespace driftway {
@@ -92,9 +93,8 @@ std::vector<Endpoint> listeners(std::span<const Description> relays, std::uint16
 
 void add_former_machines(std::vector<NodePlan>& plans, const fs::path& fleet_folder) {
   std::set<fs::path> former;
-  std::error_code absent;
-  for (const fs::path& folder : fs::directory_iterator(fleet_folder, absent)) {
-    if (!fs::is_symlink(folder) && fs::exists(folder / "node.toml", absent)) former.insert(folder);
+  for (const fs::path& folder : entries_of(fleet_folder)) {
+    if (!fs::is_symlink(folder) && fs::exists(folder / "node.toml")) former.insert(folder);
   }
   for (const NodePlan& plan : plans) former.erase(plan.folder);
   for (const fs::path& folder : former) {

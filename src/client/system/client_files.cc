@@ -55,9 +55,9 @@ std::vector<fs::path> default_states_beside(const fs::path& state) {
 void remove_expired_states(const fs::path& beside, WallTime sealed_at) {
   const auto now = fs::file_time_type::clock::now();
   const auto oldest = std::min<fs::file_time_type>(now, std::chrono::file_clock::from_sys(sealed_at)) - kLongestTrust;
-  std::error_code ignored;
+  std::error_code failure;
   for (const fs::path& file : default_states_beside(beside)) {
-    if (fs::last_write_time(file, ignored) < oldest) fs::remove(file, ignored);
+    if (fs::last_write_time(file, failure) < oldest && !failure) fs::remove(file, failure);
   }
 }
 
@@ -71,7 +71,7 @@ bool is_genesis_file(const fs::path& path) try {
 
 fs::path state_for(const NetworkId& network, const fs::path& named) {
   fs::path own = named.string() + state_suffix(network);
-  if (std::error_code absent; fs::exists(own, absent)) return own;
+  if (fs::exists(own)) return own;
   const bool is_taken = fs::is_regular_file(named) && read_client_file(named).checkpoint().network != network;
   return is_taken ? own : named;
 }
