@@ -34,6 +34,58 @@ bool salvage(FailedReads failed_reads, const std::function<void()>& read) try {
   return false;
 }
 
+// An epoch with over two entries has one more, from which any one of the others can be made again.
+Key parity_key_of(Key key) {
+  key.slot = UINT32_MAX;
+  return key;
+}
+
+void add_to_parity(Bytes& parity, ByteView bytes) {
+  parity.resize(std::max(parity.size(), bytes.size()));
+  std::ranges::transform(bytes, parity, parity.begin(), std::bit_xor<std::uint8_t>());
+}
+
+Bytes with_length(ByteView packed) { return encode(Bytes(packed.begin(), packed.end())); }
+
+void put_entry(sqlite::Connection& connection, const Write& write) {
+  const Bytes name = encode(write.key);
+  sqlite::Query(connection, "DELETE FROM entries WHERE key = ?").bind(name).next_row();
+  if (!write.value) return;
+  const Bytes packed = pack_value(write.key, *write.value);
+  sqlite::Query(connection, "INSERT INTO entries VALUES (?, ?)").bind(name).bind(packed).next_row();
+}
+
+// Each entry is checked, so that a damaged one cannot spoil the parity that would mend it.
+std::optional<Bytes> parity_of(sqlite::Connection& connection, const Key& parity_key) {
+  const Bytes first = encode(Key{parity_key.table, parity_key.epoch});
+  const Bytes end = encode(parity_key);
+  sqlite::Query entries(connection, "SELECT key, value FROM entries WHERE key >= ? AND key < ?");
+  Bytes parity;
+  std::size_t count = 0;
+  for (entries.bind(first).bind(end); entries.next_row(); ++count) {
+    unpack_value(decode<Key>(entries.bytes(0)), entries.bytes(1));
+    add_to_parity(parity, with_length(entries.bytes(1)));
+  }
+  return count > 2 ? std::optional(std::move(parity)) : std::nullopt;
+}
+
+// Empty if another of the epoch's entries is lost too, or a release that keeps no parity has changed one.
+std::optional<Write> mended_entry(sqlite::Connection& connection, const Key& lost,
+                                  const std::map<Key, std::int64_t>& sound_rows, FailedReads failed_reads) {
+  std::optional<Write> entry;
+  salvage(failed_reads, [&] {
+    Bytes parity;
+    for (const auto& [key, row] : sound_rows) {
+      sqlite::Query query(connection, "SELECT value FROM entries WHERE rowid = ?");
+      require(query.bind(row).next_row(), "an entry has gone");
+      const ByteView packed = query.bytes(0);
+      add_to_parity(parity, key == parity_key_of(key) ? unpack_value(key, packed) : with_length(packed));
+    }
+    entry = {lost, unpack_value(lost, Reader(parity).get<Bytes>())};
+  });
+  return entry;
+}
+
 // Under the key that its checksum bears out, if any.
 std::optional<Write> sound_entry(sqlite::Connection& connection, std::int64_t row, const std::set<Key>& keys,
                                  FailedReads failed_reads) {
@@ -68,13 +120,12 @@ std::optional<Bytes> read_indexed(sqlite::Connection& connection, const Key& key
 void write_indexed(sqlite::Connection& connection, std::span<const Write> writes) {
   if (sqlite3_get_autocommit(connection.handle()) == 0) connection.execute("ROLLBACK");  // The last one failed.
   connection.execute("BEGIN IMMEDIATE");
-  for (const auto& [key, value] : writes) {
-    const Bytes name = encode(key);
-    sqlite::Query(connection, "DELETE FROM entries WHERE key = ?").bind(name).next_row();
-    if (!value) continue;
-    const Bytes packed = pack_value(key, *value);
-    sqlite::Query(connection, "INSERT INTO entries VALUES (?, ?)").bind(name).bind(packed).next_row();
+  std::set<Key> parity_keys;
+  for (const Write& write : writes) {
+    put_entry(connection, write);
+    parity_keys.insert(parity_key_of(write.key));
   }
+  for (const Key& key : parity_keys) put_entry(connection, {key, parity_of(connection, key)});
   connection.execute("COMMIT");
 }
 
@@ -104,15 +155,20 @@ void copy_sound_epochs(sqlite::Connection& from, sqlite::Connection& to, FailedR
   }
   std::map<Epoch, std::map<Key, std::int64_t>> by_epoch;
   for (const auto& entry : sound) by_epoch[entry.first.epoch].insert(entry);
+  std::map<Epoch, std::vector<Write>> mended;
   for (const Key& key : lost) {
-    if (!sound.contains(key)) by_epoch.erase(key.epoch);
+    if (sound.contains(key) || key == parity_key_of(key) || !by_epoch.contains(key.epoch)) continue;
+    std::optional<Write> entry = mended_entry(from, key, by_epoch.at(key.epoch), failed_reads);
+    entry ? mended[key.epoch].push_back(std::move(*entry)) : void(by_epoch.erase(key.epoch));
   }
   for (const auto& [epoch, entries] : by_epoch) {
     std::vector<Write> writes;
     for (const auto& [key, row] : entries) {
       if (std::optional<Write> entry = sound_entry(from, row, {key}, failed_reads)) writes.push_back(std::move(*entry));
     }
-    if (writes.size() == entries.size()) write_indexed(to, writes);
+    if (writes.size() != entries.size()) continue;
+    std::ranges::move(mended[epoch], std::back_inserter(writes));
+    write_indexed(to, writes);
   }
 }
 

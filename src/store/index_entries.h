@@ -17,7 +17,7 @@ std::set<Key> checked_keys(sqlite::Connection& connection);  // Throws Invalid i
 
 enum class FailedReads : std::uint8_t { kThrow, kCountAsDamage };
 
-// An epoch's entries make sense only together, so it copies all of them or none.
+// An epoch's entries make sense only together, so it copies all of them or none. A parity mends the loss of one.
 void copy_sound_epochs(sqlite::Connection& from, sqlite::Connection& to, FailedReads failed_reads);
 
 }  // namespace driftway::store

@@ -260,10 +260,11 @@ TEST(IndexFile, LosesOnlyTheVolumeThatIsDamaged) {
   const std::string volume(kVolumeEpochs - 1, 'v');
   {
     Index index(open_index_file(folder / "history"));
-    MadeUpLog({{"ada", volume + "--"}, {"newcomer", std::string(volume.size(), '-') + "vv"}}).update(index);
+    const std::string late = std::string(volume.size(), '-') + "vv";
+    MadeUpLog({{"ada", volume + "--"}, {"newcomer", late}, {"latecomer", late}}).update(index);
   }
   std::string bytes = read_file(folder / "history");
-  bytes.at(bytes.find("newcomer")) ^= 1;
+  for (const char* id : {"newcomer", "latecomer"}) bytes.at(bytes.find(id)) ^= 1;  // One alone would be mended.
   write_file_atomically(folder / "history", bytes);
   Index index(open_index_file(folder / "history"));
   EXPECT_THROW(roll_in(index, {kVolumeEpochs}), Error);

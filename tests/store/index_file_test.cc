@@ -104,6 +104,23 @@ TEST_F(IndexFileTest, LosesNothingToAReadThatFailsWhileItIsMadeAgain) {
   expect_every_epoch(*store);
 }
 
+TEST_F(IndexFileTest, LosesNothingToAFlippedBitInOneValueOfAVolume) {
+  const auto shelf = [](std::uint32_t slot) {
+    return Write{{.epoch = {512}, .slot = slot}, Bytes(30 + slot, 99 + slot)};
+  };
+  open_index_file(file)->commit(std::array{shelf(0), shelf(1), shelf(2)});
+  open_index_file(file)->commit(std::array{shelf(3)});
+  for (const std::uint32_t damaged : {0, 3}) {
+    std::string bytes = read_file(file);
+    bytes.at(bytes.find(text_of(*shelf(damaged).value)) + 9) ^= 4;
+    write_file_atomically(file, bytes);
+    const auto store = open_index_file(file);
+    EXPECT_THROW(store->commit(std::array{shelf(1)}), Error);
+    EXPECT_THROW(store->compact(), Error);
+    for (const std::uint32_t slot : {0, 1, 2, 3}) EXPECT_EQ(store->get(shelf(slot).key), shelf(slot).value);
+  }
+}
+
 TEST_F(IndexFileTest, LosesNothingToAHeaderThatForbidsWriting) { expect_it_is_mended_after_a_flip_of(18); }
 
 // As by two runs of rsync, of which the first is beside a running node.
