@@ -16,6 +16,7 @@ Prober::Prober(const ProbePlan& plan, std::vector<ProbePair> pairs, const Pacing
     : pairer_(pairer),
       network_(plan.network),
       epoch_(plan.epoch),
+      began_(now),
       pairs_(std::move(pairs)),
       counts_(counts),
       answered_nonces_(pairs_.size()),
@@ -58,16 +59,17 @@ std::optional<OutgoingProbe> Prober::receive(ByteView packet, Families family, F
   const ByFamily<Endpoint>& endpoints = pairs_[pair].endpoints;
   const auto to = std::ranges::find(endpoints, family, [](const Endpoint& each) { return family_of(each.ip); });
   if (to == endpoints.end()) return drop(ProbeEvent::kStranger);
-  if (probe->kind == Probe::kQuestion) return answer(pair, *to, *probe);
+  if (probe->kind == Probe::kQuestion) return answer(pair, *to, *probe, at);
   asker_.answered(pair, *probe, family, at);
   return std::nullopt;
 }
 
-std::optional<OutgoingProbe> Prober::answer(std::uint32_t pair, const Endpoint& to, Probe question) {
+std::optional<OutgoingProbe> Prober::answer(std::uint32_t pair, const Endpoint& to, Probe question, FineTime at) {
   AnsweredNonces& answered = answered_nonces_[pair];
   const std::uint32_t nonce = boost::endian::load_little_u32(question.nonce.bytes.data()) ^ family_of(to.ip);
   const bool replayed = std::ranges::find(answered, nonce) != answered.end();
-  if (replayed || answered.size() == kAllowance) {
+  const std::size_t earned = (std::max(at, began_) - began_) / kTimeToEarnAnAnswer;
+  if (replayed || answered.size() >= std::min(kAllowance + earned, kMostAnswers)) {
     counts_.add(replayed ? ProbeEvent::kReplayed : ProbeEvent::kOverAllowance);
     return std::nullopt;
   }

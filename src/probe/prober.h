@@ -12,9 +12,11 @@
 
 namespace driftway {
 
-// Answers to one partner in one epoch: enough for an honest one that starts again, even if each of its questions is
-// copied to the other family.
+// Answers to one partner at once: enough for an honest one that starts again, even if each of its questions is copied
+// to the other family. It earns more as the epoch goes on, so that a third or a fourth start is answered too.
 inline constexpr std::size_t kAllowance = std::size_t{4} * kFamilies * kProbeRounds;
+inline constexpr Seconds kTimeToEarnAnAnswer{10};
+inline constexpr std::size_t kMostAnswers = 4 * kAllowance;  // However long the epoch lasts.
 
 struct OutgoingProbe {
   std::uint32_t host = 0;  // Whose socket it leaves from.
@@ -46,13 +48,14 @@ class Prober {
   using AnsweredNonces = boost::container::small_vector<std::uint32_t, kProbeRounds>;  // Four bytes of each, by family.
 
   std::optional<std::uint32_t> pair_of(const Probe& probe) const;
-  std::optional<OutgoingProbe> answer(std::uint32_t pair, const Endpoint& to, Probe question);
+  std::optional<OutgoingProbe> answer(std::uint32_t pair, const Endpoint& to, Probe question, FineTime at);
   OutgoingProbe address(std::uint32_t pair, const Endpoint& to, const Probe& probe);
   const ProbeKey& key_of(std::uint32_t pair);
 
   Pairer* pairer_;
   NetworkId network_;
   Epoch epoch_;
+  FineTime began_;
   std::vector<ProbePair> pairs_;
   ProbeCounts& counts_;
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> pair_by_relays_;

@@ -198,6 +198,19 @@ TEST(Clocks, ANodeThatStartsWhileTheOthersReleaseTheirReportsStillReports) {
   EXPECT_TRUE(asked_all_partners(scene.last_sealed(), 0));
 }
 
+TEST(Clocks, ANodeThatStartsTooLateToProbeSaysSoAndReportsInTheNextEpoch) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.node(0).kill();
+  scene.run_to_close(Seconds{-20});
+  scene.node(0).start();
+  scene.run_epochs(1);
+  EXPECT_THAT(scene.simulation.timeline.trace(SIZE_MAX), testing::HasSubstr("node 0: epoch 2: it closes too soon"));
+  EXPECT_TRUE(scene.last_sealed().statement->complete);
+  scene.run_epochs(1);
+  EXPECT_TRUE(asked_all_partners(scene.last_sealed(), 0));
+}
+
 }  // namespace
 }  // namespace faults_test
 }  // namespace driftway::sim

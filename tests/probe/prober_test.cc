@@ -122,6 +122,21 @@ TEST_F(Partners, APartnerThatStartsAgainIsAnsweredUpToItsAllowance) {
   EXPECT_EQ(answerer.counts.of(kOverAllowance), 1);
 }
 
+TEST_F(Partners, APartnerThatHasUsedUpItsAllowanceIsAnsweredAgainLaterInTheEpoch) {
+  std::uint32_t start = 0;
+  const auto answers_after = [&](Seconds wait) {
+    std::size_t answers = 0;
+    for (std::size_t asked = 0; asked <= kMostAnswers; ++asked) {
+      TestNode again(plan_of(1, 2), now = kStart, {}, start++);
+      answers += answerer.prober.receive(again.first_question(now).bytes, kIpv4, kStart + wait).has_value() ? 1 : 0;
+    }
+    return answers;
+  };
+  EXPECT_EQ(answers_after({}), 128);
+  EXPECT_EQ(answers_after(std::chrono::minutes{50}), 300);
+  EXPECT_EQ(answers_after(std::chrono::days{1}), kMostAnswers - 428);
+}
+
 TEST_F(Partners, AnAnswerStampedBeforeItsQuestionIsVoid) {
   asker.prober.receive(answerer.prober.receive(question.bytes, kIpv4, now).value().bytes, kIpv4, now - Seconds{1});
   EXPECT_EQ(asker.counts.of(kQuestionAnswered), 0);

@@ -119,6 +119,11 @@ void Reporter::shorten_plan() {
 void Reporter::plan(SteadyTime ends) {
   ProbePlan plan = plan_of(outbox_.now.steady + outbox_.timeouts.before_probing, ends);
   planned_ = {plan.starts, plan.ends};
+  if (!has_every_report() && plan.ends <= plan.starts) {
+    outbox_.notice(fmt::format(
+        "epoch {}: it closes too soon to time any partner, so this node answers its partners and signs no report",
+        context_.epoch().value));
+  }
   if (has_every_report() || plan.ends < plan.starts) plan.ends = plan.starts;
   plan.overtime = std::clamp(reports_due() - plan.ends, Milliseconds{}, outbox_.timeouts.report_release);
   planned_->overtime = plan.overtime;
