@@ -73,6 +73,9 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
     note_doubt(folder);
     set_aside_if_damaged(folder, network);
   }
+  if (const auto aside = origin == Origin::kRecovered ? set_unreadable_stamp_aside(folder) : std::nullopt) {
+    spdlog::warn("the folder's stamp cannot be listed, and is now {}", aside->string());
+  }
   const bool existed = store_exists(folder);
   if (!existed && origin != Origin::kRecovered && has_note_of_doubt(folder)) {
     throw Error("the recovery of {} was interrupted: start the node once more with --recover", folder.string());

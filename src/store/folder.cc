@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "files/system_call.h"
+#include "store/folder_stamp.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
@@ -39,6 +40,15 @@ void make_synced_folder(const fs::path& folder) {
   Folder(parent).sync();
 }
 
+namespace {
+
+fs::path next_place_for_damage(const fs::path& folder) {
+  fs::path aside;
+  for (int number = 1; aside.empty() || fs::exists(aside); ++number) aside = folder / fmt::format("damaged-{}", number);
+  return aside;
+}
+
+}  // namespace
 }  // namespace store
 
 bool store_exists(const fs::path& folder) {
@@ -57,11 +67,21 @@ bool has_note_of_doubt(const fs::path& folder) { return fs::exists(folder / stor
 
 void remove_note_of_doubt(const fs::path& folder) { fs::remove(folder / store::kDoubtFile); }
 
+// Within its folder, since a move to another takes the right to write to it.
+std::optional<fs::path> set_unreadable_stamp_aside(const fs::path& folder) {
+  const fs::path stamp = folder / store::kStampFolder;
+  if (can_list(stamp)) return std::nullopt;
+  const store::Folder held(folder);
+  held.lock();
+  fs::path aside = store::next_place_for_damage(folder);
+  expect(std::rename(stamp.c_str(), aside.c_str()) == 0, "rename", stamp);
+  return aside;
+}
+
 fs::path set_store_aside(const fs::path& folder) {
   const store::Folder held(folder);
   held.lock();
-  fs::path aside;
-  for (int number = 1; aside.empty() || fs::exists(aside); ++number) aside = folder / fmt::format("damaged-{}", number);
+  fs::path aside = store::next_place_for_damage(folder);
   store::make_synced_folder(aside);
   // The main file goes first: without it, what an interruption leaves can never pass for a store.
   for (const char* name : store::kFiles) {

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "files/system_call.h"
+#include "log/store_errors.h"
 #include "store/file_marks.h"
 
 namespace driftway {
@@ -20,8 +21,11 @@ constexpr const char* kAnchor = "anchor";
 constexpr std::string_view kNote = "note";
 constexpr std::size_t kSignDigits = 24;
 
-std::vector<fs::path> files_in(const fs::path& folder) {
+std::vector<fs::path> files_in(const fs::path& folder) try {
   return fs::exists(folder) ? std::vector<fs::path>(fs::directory_iterator(folder), {}) : std::vector<fs::path>{};
+} catch (const fs::filesystem_error& cause) {
+  throw Unreadable("cannot list {}: {}. Unless you can mend that, start the node once with --recover", folder.string(),
+                   cause.code().message());
 }
 
 std::optional<std::uint64_t> count_in_name_of(const fs::path& file) {
@@ -38,6 +42,13 @@ void open_and_sync(const fs::path& path, int flags) { expect(fsync(open_path(pat
 bool has_stamp_ahead_of(const fs::path& subfolder, std::uint64_t commits) {
   return std::ranges::any_of(files_in(subfolder),
                              [&](const fs::path& file) { return count_in_name_of(file) > commits; });
+}
+
+bool can_list(const fs::path& subfolder) try {
+  files_in(subfolder);
+  return true;
+} catch (const Unreadable&) {
+  return false;
 }
 
 void FolderStamp::find(std::uint64_t commits) {

@@ -28,6 +28,8 @@ struct StampedStore {
 // one.
 bool has_stamp_ahead_of(const std::filesystem::path& subfolder, std::uint64_t commits);
 
+bool can_list(const std::filesystem::path& subfolder);  // If not, all else here throws Unreadable.
+
 class FolderStamp {
  public:
   FolderStamp(std::filesystem::path subfolder, StampedStore store)

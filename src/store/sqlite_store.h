@@ -70,5 +70,7 @@ void remove_note_of_doubt(const std::filesystem::path& folder);
 
 // Moves the store into a new subfolder, which it returns. Nothing is deleted.
 std::filesystem::path set_store_aside(const std::filesystem::path& folder);
+// Likewise only the stamp, if that cannot be listed. The folder then passes for a copy.
+std::optional<std::filesystem::path> set_unreadable_stamp_aside(const std::filesystem::path& folder);
 
 }  // namespace driftway

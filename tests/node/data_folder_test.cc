@@ -151,6 +151,20 @@ TEST(DataFolder, RecoversFromAStoreThatCannotBeRead) {
   EXPECT_TRUE(open_data_folder(folder, network, Origin::kRecovered)->load<Head>(Table::kHead)->quarantine);
 }
 
+TEST(DataFolder, RecoversFromAStampThatCannotBeListedAndKeepsTheStore) {
+  const SmallNetwork small(1);
+  const Network network(small.genesis);
+  const fs::path& folder = small.config.data;
+  open_data_folder(folder, network, Origin::kNew)->commit(std::array{Write{{Table::kSealedAt}, Bytes{7}}});
+  fs::remove_all(folder / "stamp");
+  std::ofstream(folder / "stamp") << "no folder";
+  EXPECT_THAT(failure_of([&] { open_data_folder(folder, network, {}); }),
+              AllOf(HasSubstr("cannot list"), HasSubstr("--recover")));
+  EXPECT_TRUE(open_data_folder(folder, network, Origin::kRecovered)->load<Head>(Table::kHead)->quarantine);
+  EXPECT_EQ(open_data_folder(folder, network, {})->get({Table::kSealedAt}), Bytes{7});
+  EXPECT_FALSE(may_be_a_copy(folder));
+}
+
 TEST(DataFolder, RecoversFromDamageToTheHeader) {
   const SmallNetwork small(1);
   const Network network(small.genesis);
