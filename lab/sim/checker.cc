@@ -70,6 +70,7 @@ void Checker::on_recovery(const Machine& machine) {
   tickets.drawn.clear();
   tickets.in_doubt.clear();
   tickets.has_lost_the_blank = true;
+  tickets.lost_at = timeline_.now();
   for (const HostedRelay& relay : machine.installation.settings.relays) note_amnesia(relay.key.public_key());
 }
 
@@ -128,6 +129,7 @@ void Checker::on_clone(const Machine& original, const Machine& clone) {
 // The image may be from before a recovery or after it, and lacks the tickets that were drawn since.
 void Checker::on_rollback(const Machine& machine) {
   TicketsOfAHost& tickets = tickets_[machine.host];
+  tickets.lost_at = timeline_.now();
   tickets.drawn.merge(tickets.lost);
   tickets.in_doubt = tickets_on_the_disk(machine);
   std::set<Ticket> on_the_image;
@@ -227,6 +229,14 @@ bool Checker::has_lost_the_pledges(const Bitmap& pledged, const std::deque<Machi
   return 5 * lost > 2 * context.electorate.former.count();
 }
 
+// Wrong clocks can close an epoch before its time, and a key that has moved may have a store on another machine.
+bool Checker::lost_its_disk_before_the_close(const Machine& machine) {
+  const TicketsOfAHost& tickets = tickets_[machine.host];
+  const Time close = reference_.open().closes_at();
+  return tickets.had_the_blank.empty() &&
+         tickets.lost_at < std::min(close, epochs_[reference_.open_epoch()].first_signed_at.value_or(close));
+}
+
 bool Checker::holds_ticket(const Machine& machine, const PublicKey& key, Ticket named) {
   const TicketsOfAHost& tickets = tickets_[machine.host];
   if (named != kBlankTicket) return tickets.drawn.contains(named);
@@ -267,6 +277,7 @@ void Checker::on_signed(const Machine& machine, const Items& items, const Part& 
   Signatures& signatures = epochs_[items.epoch];
   const PublicKey& key = signer_of(items, part.slot);
   check_ticket_is_held(machine, key, items.epoch);
+  if (!signatures.first_signed_at) signatures.first_signed_at = timeline_.now();
   const bool excused = items.epoch <= amnesia_[key].excused_through;
   const auto [first, is_new] = signatures.synced.try_emplace({items.topic, part.slot}, part.bytes);
   demand(first->second == part.bytes || excused, "Equivocation: node {} signed a second {} in epoch {}", node,

@@ -36,6 +36,8 @@ class Checker {
   bool has_lost_vote(const PublicKey& key, const std::deque<Machine>& everyone);
   // Whether over 40% of those who must pledge for it have likewise lost their tickets, and are not among `pledged`.
   bool has_lost_the_pledges(const Bitmap& pledged, const std::deque<Machine>& everyone);
+  // Whether its operator could truly give --lost-before-close in the open epoch, if nobody has tried a restart.
+  bool lost_its_disk_before_the_close(const Machine& machine);
 
  private:
   struct Signatures {
@@ -47,6 +49,7 @@ class Checker {
     Bitmap ever_listed;
     std::optional<Bitmap> nonces_in_every_list;
     std::optional<Time> first_vote_at;
+    std::optional<Time> first_signed_at;
     bool block_checked = false;
   };
   struct Amnesia {
@@ -57,6 +60,7 @@ class Checker {
   struct TicketsOfAHost {
     std::set<Ticket> drawn;  // Since it last lost its disk.
     std::set<Ticket> lost;
+    Time lost_at{};
     bool has_lost_the_blank = false;
     std::map<PublicKey, bool> had_the_blank;  // Of keys that have moved. It stays with the store that had it first.
     std::set<Ticket> in_doubt;                // Lost, but on its disk. The blank one may be among them.

@@ -90,6 +90,7 @@ void add_simulate_command(CLI::App& program) {
   CLI::Option* restarts = command->add_flag("--restarts", sweep->restarts, "Stall the log for good, and restart it");
   command->add_flag("--newcomers", sweep->trial.has_newcomers, "In a roster that is mostly newcomers")->needs(restarts);
   command->add_flag("--hourly", sweep->trial.is_hourly, "Epochs of an hour. Otherwise most take 150 or 240 s");
+  command->add_flag("--defaults", sweep->trial.has_defaults, "That, terms of a day, and 48 recent epochs");
   command->add_flag("--collectors", sweep->trial.has_collectors, "Votes go through one or two, as in a large committee")
       ->excludes(restarts);
   command->add_option("--trace-lines", sweep->trial.trace_lines, "How much of a run's end is printed");

@@ -308,6 +308,7 @@ TrialResult run_restart_trial(std::uint64_t seed, const TrialOptions& options) {
   const bool has_turmoil = seed / kDisasterNames.size() % 3 != 0;
   Shape shape = draw_restart_shape(dice, disaster);
   if (options.is_hourly) shape.epoch_length = std::chrono::hours{1};
+  if (options.has_defaults) shape = at_the_defaults(shape);
   if (options.has_newcomers) shape = with_newcomers(shape);
   Simulation simulation(shape, seed);
   Adversary adversary(simulation, draw_restart_mix(dice, disaster));

@@ -95,6 +95,22 @@ void note_every_node(Simulation& simulation) {
   }
 }
 
+// Each operator whose node asks for the word gives it, if it is true. That may take a second stall.
+void demand_recovery_with_the_word(Simulation& simulation, Faults& faults) try {
+  demand_recovery(simulation);
+} catch (const Paused&) {
+  std::vector<Machine*> heirs = simulation.honest_machines();
+  std::erase_if(heirs, [&](const Machine* node) {
+    return !node->is_running() || !node->view().waits_because.contains("`--lost-before-close") ||
+           node->head().epoch != simulation.reference.open_epoch() ||
+           !simulation.checker.lost_its_disk_before_the_close(*node);
+  });
+  if (heirs.empty()) throw;
+  ++simulation.timeline.counts["seen: pauses in which operators vouched for lost disks"];
+  for (Machine* node : heirs) faults.vouch_for_the_loss(*node);
+  demand_recovery_with_the_word(simulation, faults);
+}
+
 // Throws Captured before such a committee can act.
 TrialResult play(const Shape& shape, std::uint64_t seed, Dice dice, const TrialOptions& options) {
   Simulation simulation(shape, seed);
@@ -112,7 +128,7 @@ TrialResult play(const Shape& shape, std::uint64_t seed, Dice dice, const TrialO
     scheduler.rage(options.faulty_epochs * simulation.shape.epoch_length);
     senders.timings = {Timing::kInTime};
     faults.heal();
-    demand_recovery(simulation);
+    demand_recovery_with_the_word(simulation, faults);
     senders.ask_again();
     const std::vector<Machine*> honest = simulation.honest_machines();
     simulation.reference.check_recompute(*honest[dice.below(honest.size())]);
@@ -120,6 +136,15 @@ TrialResult play(const Shape& shape, std::uint64_t seed, Dice dice, const TrialO
 }
 
 }  // namespace
+
+Shape at_the_defaults(Shape shape) {
+  const Genesis usual;
+  shape.epoch_length = usual.epoch_length;
+  shape.deadline = usual.deadline;
+  shape.term_epochs = usual.term_epochs;
+  shape.recent_epochs = NodeSettings{}.recent_epochs;
+  return shape;
+}
 
 TrialResult result_of(Simulation& simulation, const TrickMix& mix, const TrialOptions& options,
                       const std::function<void()>& play) {
@@ -148,6 +173,7 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Shape shape = with_versions(with_addresses(draw_shape(dice, options.seats), {seed, 'a'}), seed);
   if (options.has_collectors) shape.collectors = 1 + seed % 2;
   if (options.is_hourly) shape = with_epochs_of(shape, std::chrono::hours{1});
+  if (options.has_defaults) shape = at_the_defaults(shape);
   try {
     return play(shape, seed, dice, options);
   } catch (const Captured&) {

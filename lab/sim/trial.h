@@ -13,6 +13,7 @@ struct TrialOptions {
   std::uint32_t faulty_epochs = 12;
   std::size_t trace_lines = 60;
   bool is_hourly = false;
+  bool has_defaults = false;    // Hourly epochs, terms of a day, and two days of recent epochs.
   bool has_collectors = false;  // So few that a small committee uses them, and a judging that is slow enough.
   bool has_newcomers = false;   // Of a restart: they are most of the roster.
 };
@@ -29,6 +30,7 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options = {});
 TrialResult run_restart_trial(std::uint64_t seed, const TrialOptions& options = {});  // See restart_trial.cc.
 
 // For both.
+Shape at_the_defaults(Shape shape);
 TrialResult result_of(Simulation& simulation, const TrickMix& mix, const TrialOptions& options,
                       const std::function<void()>& play);
 
