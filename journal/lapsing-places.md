@@ -51,6 +51,7 @@ The state keeps its form, and no relay is marked. Only the number of places fall
 
 A lapse is a change of electorate like any other. `spec/restart.pml` already lets a block change the electorate, provided that colluders are under 20% of each. So the model needs no new step, and the bounds above are what it assumes.
 A side without a quorum seals nothing, so nothing lapses there. A restart skips numbers, which makes a silence look a day or two longer. Credit, which only closes use up, must be gone too.
+A forced restart may skip 32 terms, so that 18 days of silence pass for 50. The turnout and the rate still hold, and it touches only relays that were silent before that restart. Those who sign it gain nothing, since they may unlist such relays at once.
 
 ## What it costs
 

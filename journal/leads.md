@@ -12,12 +12,8 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 - A member offers what its list names only on its newest link, and only to linked members. A leader without links to the signers then gets late reports from its neighbours alone.
 - `ThinLines.LoseLittleMoreToWithheldDealingsThanToSilence` would fail on about 2 seeds of 12, so any change of the protocol can tip one of its three.
 - Colluders who jitter their answers may slow a witness's probes, or silence it, in a small network.
-- A node that restarts in the last three minutes, and has missed the end of probing, signs no report and gives no warning.
-- `--recover` may fail for good if `stamp/` cannot be listed.
-- A partner answers 128 questions an epoch, so a third start within the hour may get no answers. A restart also forgets which nonces were answered.
 - `TimedClose` runs only after a day of uptime, which no real test has.
 - After every `fcntl` had failed for 4 s, a node twice answered nothing for 25 s.
-- A restart that maintainers force may skip 32 terms, which makes every silence look that much longer to [the lapses](lapsing-places.md).
 
 ## Clients
 
@@ -33,7 +29,6 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 
 - `recompute --data` replays only the last unbroken run of epochs, and says so only in its progress.
 - `watch` tells of a partial loss after over three hours if an incomplete epoch follows it.
-- The list of the dead only grows, so a relay that returns stays excluded until somebody edits it.
 
 ## The rule
 

@@ -32,4 +32,5 @@ Status: open
   The log then waits, loses nothing, and goes on once those nodes are upgraded again, as each tells its operator. [Two more attempts failed](../version-5.md#the-switch-from-version-4), and version 5 closes the window for later switches.
 - **A restart from the last epoch of version 4 ends the stall** if 60% of the relays still run version 5. The two expected failures leave 50% and 29%, and [no restart is safe](../restart.md#what-is-impossible) with so few.
   The others look just like relays that have upgraded again behind a partition, where they and the colluders could restart the log themselves.
+  [The operator's word](../operators-word.md) does not help either, since those relays have their disks, and lack the program.
 - **Tests.** `NewRules.GoOnOnceThoseThatWentBackTooLateHaveUpgradedAgain` and `NewRules.GoOnByARestartIfThreeFifthsStillRunThem` show the two ways out. `NewRules.SeatNoDeadInPlaceOfRelaysThatGoBackJustAsReportsAreDue` and `NewRulesInASmallNetwork.WaitIfMostGoBackJustAsReportsAreDue` are expected to fail.

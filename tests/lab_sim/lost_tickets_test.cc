@@ -111,6 +111,17 @@ TEST_P(LostDisksWithoutSeats, OfTwoEpochsDoNotAddUpThoughEveryNodeThenLosesPower
   EXPECT_EQ(scene.open_epoch(), Epoch{4});
 }
 
+TEST_P(LostDisksWithoutSeats, OfTwoEpochsDoNotAddUpThoughThePowerGoesJustAfterTheSeal) {
+  scene.simulation.run_for(Seconds{10});
+  for (Machine* node : std::span(others).first(5)) empty_disk(scene, node->host);
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{5});
+  scene.faults.cut_all_power(Seconds{5});
+  for (Machine* node : std::span(others).subspan(5, 5)) empty_disk(scene, node->host);
+  scene.run_to_close(Seconds{60});
+  EXPECT_EQ(scene.open_epoch(), Epoch{4});
+}
+
 // The block has their new tickets, so the old disks can no longer vote. They still speak for the epoch before.
 TEST_P(LostDisksWithoutSeats, OfHalfTheRelaysPauseTheLogOnlyUntilTheOldOnesReturn) {
   scene.run_to_close(Seconds{-100});
@@ -137,6 +148,45 @@ TEST_P(LostDisksWithoutSeats, ThatComeBackInPlaceOfTheirSparesEndThePauseForGood
   for (const auto& [node, disk] : old) scene.faults.lose_disk(*node, Loss::kRolledBack, disk);
   scene.simulation.run_for(5 * scene.simulation.shape.epoch_length);
   EXPECT_GE(scene.open_epoch(), Epoch{7});
+}
+
+// No member has seen the wait: the old disks are back just before the close, or the members were down.
+TEST(LostDisks, ThatComeBackUnseenInPlaceOfTheirSparesKeepTheirTickets) {
+  for (const int seconds : {-10, 60}) {
+    Scene scene({.honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24});
+    scene.run_epochs(2);
+    scene.simulation.run_for(Seconds{5});
+    std::map<Machine*, Disk> old;
+    for (Machine* node : scene.simulation.honest_machines()) {
+      if (node->view().seats.empty() && old.size() < 15) old[node] = node->disk;
+    }
+    for (const auto& [node, disk] : old) empty_disk(scene, node->host);
+    scene.run_to_close(Seconds{seconds});
+    for (Machine* node : scene.simulation.honest_machines()) {
+      if (seconds > 0 && !node->view().seats.empty()) scene.faults.kill(*node, Seconds{20});
+    }
+    for (const auto& [node, disk] : old) scene.faults.lose_disk(*node, Loss::kRolledBack, disk);
+    scene.simulation.run_for(5 * scene.simulation.shape.epoch_length);
+    EXPECT_GE(scene.open_epoch(), Epoch{7}) << seconds;
+  }
+}
+
+// The second quarter goes with the seal, and so cannot pledge early.
+TEST(LostDisks, OfTwoEpochsDoNotAddUpThoughSomeGoBeforeTheyCanPledge) {
+  Scene scene({.honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24});
+  scene.run_epochs(2);
+  std::vector<Machine*> lost = scene.simulation.honest_machines();
+  std::erase_if(lost, [](const Machine* node) { return !node->view().seats.empty(); });
+  scene.simulation.run_for(Seconds{10});
+  for (const Machine* node : std::span(lost).first(5)) empty_disk(scene, node->host);
+  scene.run_to_close(Seconds{-1});
+  for (Machine* node : std::span(lost).subspan(5, 5)) node->lose_power();
+  scene.run_epochs(1);
+  for (const Machine* node : std::span(lost).subspan(5, 5)) empty_disk(scene, node->host);
+  scene.run_to_close(kTimeToHeal);
+  KNOWN_BUG("a-power-cut-loses-early-pledges", scene.open_epoch() > Epoch{3});
+  EXPECT_EQ(vouch_for_the_lost_disks(scene), 10);
+  expect_the_log_to_go_on(scene);
 }
 
 TEST_P(LostDisksWithoutSeats, OfHalfTheRelaysInOneEpochStopNothing) {

@@ -4,6 +4,7 @@
 #include "protocol/common/signing_rights.h"
 #include "roster/absence.h"
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace restart_test {
@@ -186,6 +187,15 @@ TEST_F(SomeOfTwoFifthsReturn, AndTheExcusedSignNothingWhileTheOthersCouldPassAGa
   scene.restarter.publish(scene.restarter.propose().value(), scene.restarter.nodes_on(0));
   scene.simulation.run_for(Seconds{100});
   for (const Machine* node : scene.restarter.nodes_on(0)) EXPECT_EQ(node->view().restart.endorsed_percent, 50);
+}
+
+// The test above is why: five survivors are under half of the twelve.
+TEST_F(SomeOfTwoFifthsReturn, AndAnyThreeFifthsCompleteARestart) {
+  exchange(7, 7);
+  record = scene.restarter.propose().value();
+  scene.restarter.publish(record, scene.restarter.nodes_on(0));
+  KNOWN_BUG("the-excused-cannot-end-a-stall",
+            scene.simulation.run_until([&] { return scene.open_epoch() > record.first_epoch(); }, kTimeToHeal));
 }
 
 Bitmap places(std::uint32_t first, std::uint32_t end) {

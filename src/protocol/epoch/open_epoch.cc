@@ -315,13 +315,19 @@ std::vector<LinkId> OpenEpoch::sources_of_the_decision() {
   return links;
 }
 
-// They stand in for disks that may be lost later in the epoch, and so must outlast a power cut of every node.
+// They stand in for disks that may be lost later in the epoch, and so must outlast a power cut of every node. Late ones
+// get one sync at most, since colluders could otherwise keep the disk busy at the close.
 void OpenEpoch::keep_early_pledges() {
-  if (has_kept_early_pledges_ || stage_ != Stage::kOpen || !roles_.is_member() || pool_.held(kPledges).empty()) return;
-  has_kept_early_pledges_ = outbox_.due(cutoff_.opened_at() + outbox_.timeouts.heartbeat);
-  if (!has_kept_early_pledges_) return;
-  journal_.keep(kPledges, pool_.copy(kPledges, pool_.held(kPledges)));
+  if (stage_ != Stage::kOpen || !roles_.is_member() || (pool_.held(kPledges) - kept_pledges_).empty()) return;
+  const Timeouts& timeouts = outbox_.timeouts;
+  if (!kept_pledges_.empty() && (outbox_.now.steady >= cutoff_.expected_close() - timeouts.report_slack ||
+                                 !outbox_.due(pledges_kept_at_ + timeouts.announce))) {
+    return;
+  }
+  journal_.keep(kPledges, pool_.copy(kPledges, pool_.held(kPledges) - kept_pledges_));
   outbox_.commit(Urgency::kSoon);
+  kept_pledges_ = pool_.held(kPledges);
+  pledges_kept_at_ = outbox_.now.steady;
 }
 
 void OpenEpoch::advance_until_decided() {
@@ -383,7 +389,9 @@ void OpenEpoch::publish_lists(const Bitmap& seats) {
   journal_.keep_pooled(Section::kChanges, named);
   // If the epoch was open in time for others, f + 1 of them are in any quorum of lists, and name its timely reports.
   if (cutoff_.opened_too_late() && !reporter_.others_are_reporting()) list.reports = {};
-  if (promises_.were_overdue()) guard_.leave_out_takeovers(list);
+  if (const Bitmap takeovers = guard_.takeovers(); !promises_.are_enough_without(takeovers)) {
+    guard_.leave_out(takeovers, list);
+  }
   journal_.keep_pooled(Section::kReports, list.reports);
   journal_.keep_pooled(Section::kNonces, list.nonces);
   publisher_.publish_from(seats, {Kind::kList}, Purpose::kList, list);

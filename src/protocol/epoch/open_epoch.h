@@ -94,7 +94,8 @@ class OpenEpoch {
 
   Stage stage_ = Stage::kOpen;
   bool changes_requested_ = false;
-  bool has_kept_early_pledges_ = false;
+  Bitmap kept_pledges_;
+  SteadyTime pledges_kept_at_;
   std::optional<SteadyTime> heard_of_decision_at_;
   std::optional<SteadyTime> next_epoch_at_;
   std::optional<CertifiedVote> finalization_;

@@ -93,6 +93,13 @@ std::uint32_t Promises::percent_of(const Bitmap& places) const {
 
 std::uint32_t Promises::pledged_percent() const { return percent_of(last_absence_.counted_at_the_gate(pledged_)); }
 
+bool Promises::are_enough_without(const Bitmap& relays) const {
+  if (!context_.takes_attendance() || context_.epoch() == Epoch{0}) return true;
+  Bitmap present = pledged_;
+  present |= pool_.held(kReports);
+  return percent_of(last_absence_.counted_at_the_gate(present - relays)) >= kQuorumPercent;
+}
+
 // A node that has skipped here lacks that state, and excuses nobody. No record could be endorsed under version 4.
 Absence Promises::absence_in_the_last_state() const {
   const auto last = local_.load_last<State>(Table::kState, context_.epoch());
@@ -157,7 +164,6 @@ void Promises::advance(bool is_closed) {
       count_pledges();
     }
   }
-  were_overdue_ = were_overdue_ || (!passes_gate_ && has_waited(timeouts.overdue));
   if (!has_pledged_again_ && has_waited(timeouts.long_overdue) && !peers_.are_ahead()) {
     has_pledged_again_ = true;
     send_bare_pledges(pledgers() - pool_.held(kPledges));

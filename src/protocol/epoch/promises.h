@@ -61,8 +61,8 @@ class Promises {
     return closed_at_ && outbox_.due(*closed_at_ + since_the_close);
   }
   bool passes_gate() const { return passes_gate_; }
-  bool were_overdue() const { return were_overdue_; }
-  std::uint32_t pledged_percent() const;  // As the gate counts, with the excused.
+  bool are_enough_without(const Bitmap& relays) const;  // Of those that have pledged or reported, for a gate.
+  std::uint32_t pledged_percent() const;                // As the gate counts, with the excused.
   const Bitmap& pledged() const { return pledged_; }
   const Bitmap& pledged_since_the_close() const { return pledged_since_the_close_; }  // By bare pledges.
   std::uint32_t signed_percent() const { return percent_of(pledged_); }
@@ -98,7 +98,6 @@ class Promises {
   Absence last_absence_;                    // Looked up only if the reports have not been enough.
   bool has_new_pledges_ = false;
   bool passes_gate_;
-  bool were_overdue_ = false;
   std::optional<SteadyTime> closed_at_;
   bool has_pledged_early_ = false;
   bool has_pledged_the_rest_ = false;

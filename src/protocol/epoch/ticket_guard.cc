@@ -182,11 +182,19 @@ void TicketGuard::draw() {
   publisher_.publish(kTickets, std::move(parts));
 }
 
-void TicketGuard::leave_out_takeovers(List& list) const {
+Bitmap TicketGuard::takeovers() const {
+  Bitmap relays;
   for (const std::uint32_t slot : pool_.held(kTickets).members()) {
     if (slot >= ticket_slots(context_.state) || !is_a_new_stores(*pool_.find(kTickets, slot))) continue;
-    list.nonces.remove(slot);
-    if (const auto relay = context_.relay_with(signer_of_ticket(context_, slot))) list.reports.remove(relay->value);
+    if (const auto relay = context_.relay_with(signer_of_ticket(context_, slot))) relays.add(relay->value);
+  }
+  return relays;
+}
+
+void TicketGuard::leave_out(const Bitmap& takeovers, List& list) const {
+  for (const std::uint32_t relay : takeovers.members()) {
+    list.nonces.remove(ticket_slot_of(context_, context_.state.roster[relay].entry.key).value());
+    list.reports.remove(relay);
   }
 }
 

@@ -48,10 +48,11 @@ class TicketGuard {
   std::string reason_to_abstain() const;  // Empty if all of the node's seats vote.
   Bitmap seats_without_tickets() const;   // Of all nodes.
 
-  // For an epoch that has waited for pledges. Old disks may have ended that in place of their spares, and must keep
-  // their tickets. A key without a seat cannot reclaim its own, and its spare's report would outdate it. A new disk
-  // that stays draws again.
-  void leave_out_takeovers(List& list) const;
+  // The relays without a seat for which a new store has drawn. If the log cannot go on without them, their old disks
+  // may have come back in place of the spares, and must keep their tickets. Such a key cannot reclaim its own, and its
+  // spare's report would outdate it. So a list then leaves both out. A new disk that stays draws again.
+  Bitmap takeovers() const;
+  void leave_out(const Bitmap& takeovers, List& list) const;
 
   bool objects_to(const Block& valid_block);  // Whether it would cost seats their tickets.
 
