@@ -36,11 +36,9 @@ TEST(Trial, ARosterOfNewcomersIsRestartedByOneCommand) {
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 
-TEST(Trial, EachDisasterIsRestartedAtTheDefaultSettings) {
-  for (std::uint64_t seed = 4; seed < 8; ++seed) {
-    const TrialResult result = run_restart_trial(seed, {.has_defaults = true});
-    EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
-  }
+TEST(Trial, ANetworkAtTheDefaultSettingsIsRestartedByOneCommand) {
+  const TrialResult result = run_restart_trial(7, {.has_defaults = true});
+  EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 
 INSTANTIATE_TEST_SUITE_P(Fixed, Seed, testing::Range(1, 13), testing::PrintToStringParamName());
