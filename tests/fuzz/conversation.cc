@@ -346,7 +346,7 @@ class Conversation {
   }
 
   void restart() {
-    const Life next{life_.relay, host_->store(), hash_of("restart", life_.entropy, now_.steady), life_.is_in_the_wave};
+    const Life next{life_.relay, host_->store(), hash_of("restart", life_.entropy, now_.steady), life_.wave_directory};
     held_jobs_.clear();
     const std::size_t with_the_node = testing::heap_bytes();
     host_.reset();

@@ -49,6 +49,20 @@ bool is_lost(std::uint32_t receiver, const Event& event) {
          ((kind == Kind::kNotarizeVote || kind == Kind::kNullifyVote) && receiver < kNodes / 2);
 }
 
+// The wave's last relay signs another report for each node, so members must fetch the proposal's pieces.
+void double_a_report(const History& history, std::uint32_t receiver, Bytes& bytes) {
+  auto message = decode<Message>(bytes);
+  auto* items = std::get_if<Items>(&message);
+  if (items == nullptr || items->topic.kind != Kind::kReport) return;
+  const auto part = std::ranges::find(items->parts, kRelaysAfterTheWave - 1, &Part::slot);
+  if (part == items->parts.end()) return;
+  auto report = body_of<Report>(part->bytes);
+  report.round_trips.at(0) = RoundTrip::of(Microseconds{2000} * (receiver + 1));
+  const Scope scope{history.network->id, Purpose::kReport, report.epoch};
+  part->bytes = encode(Signed<Report>::by(testing::key_of(part->slot), scope, report));
+  bytes = encode(message);
+}
+
 // Carries the nodes' messages, and records what each node is given.
 class Recorder {
  public:
@@ -58,7 +72,8 @@ class Recorder {
   void start(std::uint32_t relay, std::optional<Origin> fresh_store = {}) {
     stop(relay);
     Node& node = nodes_[relay];
-    Life life{relay, {}, hash_of("fuzz-entropy", history_.lives.size()), is_in_the_wave_};
+    Life life{relay, {}, hash_of("fuzz-entropy", history_.lives.size())};
+    if (behind_the_wave_) life.wave_directory = relay == behind_the_wave_ ? 1 : 0;
     if (fresh_store) {
       life.store.commit(prepare_store(*history_.network, life.store, *fresh_store, life.entropy));
     } else {
@@ -101,7 +116,9 @@ class Recorder {
   }
 
   void let_a_wave_join() {
-    is_in_the_wave_ = true;
+    const NodeView view = nodes_[0].host->view();
+    const Context& context = *view.context.lock();
+    behind_the_wave_ = context.relay_with(context.keys[view.leader.value]).value().value;
     for (int epoch = 0; epoch < 3; ++epoch) {
       for (std::uint32_t relay = 0; relay < kNodes; ++relay) start(relay);
       run_for(kEpochLength);
@@ -129,6 +146,7 @@ class Recorder {
   void give(std::uint32_t relay, Event event) {
     Node& node = nodes_[relay];
     if (!node.host || is_lost(relay, event)) return;
+    if (auto* received = std::get_if<Received>(&event)) double_a_report(history_, relay, received->message);
     const TimedEvent& timed = history_.lives[node.life].events.emplace_back(TimedEvent{now_, std::move(event)});
     for (const Effects& effects : node.host->step(timed)) {
       for (const Write& write : effects.writes) {
@@ -144,7 +162,7 @@ class Recorder {
   void dial(std::uint32_t from, const Endpoint& endpoint) {
     const std::uint32_t to = std::min<std::uint32_t>(std::get<Ipv4>(endpoint.ip).bytes.back(), kNodes) - 1;
     // Nodes 0 and 1 cannot link, nor 2 and 3, so they call each other through the others.
-    const bool are_apart = (from ^ to) == 1 && to < 4 && !is_in_the_wave_;
+    const bool are_apart = (from ^ to) == 1 && to < 4 && !behind_the_wave_;
     if (!nodes_[to].host || are_apart) return void(travelling_.emplace_back(from, DialFailed{endpoint}));
     travelling_.emplace_back(from, LinkOpened{{owners_.size()}, endpoint});
     travelling_.emplace_back(to, LinkOpened{{owners_.size() + 1}});
@@ -164,7 +182,7 @@ class Recorder {
 
   History& history_;
   Now now_;
-  bool is_in_the_wave_ = false;
+  std::optional<std::uint32_t> behind_the_wave_;
   std::array<Node, kNodes> nodes_;
   std::vector<std::optional<std::uint32_t>> owners_;  // By link, while it is open. Its two ends are 2k and 2k + 1.
   std::vector<std::pair<std::uint32_t, Event>> travelling_;
@@ -188,7 +206,7 @@ NodeSettings settings_of(const Life& life) {
     return all;
   }();
   NodeSettings settings{.relays = {relays[life.relay]}, .recent_epochs = 2};
-  if (!life.is_in_the_wave) return settings;
+  if (!life.wave_directory) return settings;
   if (life.relay == kNodes - 1) settings.relays.assign(relays.begin() + life.relay, relays.end());
   settings.collectors = 1;
   return settings;
@@ -208,7 +226,7 @@ History record() {
     history.keys.emplace(key.public_key(), key);
   }
   history.directory = directory_of(kNodes);
-  history.wave_directories = {directory_of(kRelaysAfterTheWave), directory_of(kRelaysAfterTheWave + 1)};
+  history.wave_directories = {directory_of(kRelaysAfterTheWave), directory_of(kRelaysAfterTheWave - 40)};
 
   // Each period starts half an epoch before a close.
   Recorder recorder(history);
@@ -251,7 +269,7 @@ const Context& History::context(Epoch epoch) const {
 Host::Host(const History& history, const Life& life)
     : store_(life.store),
       protocol_(make_protocol(history.network, settings_of(life),
-                              life.is_in_the_wave ? history.wave_directories.at(life.relay % 2) : history.directory,
+                              life.wave_directory ? history.wave_directories.at(*life.wave_directory) : history.directory,
                               store_, life.entropy,
                               [random = Random(life.entropy, "fresh")]() mutable { return random.digest(); })) {}
 

@@ -21,7 +21,7 @@ struct Life {
   std::uint32_t relay = 0;
   MemoryArchive store;  // At the start.
   Digest entropy;
-  bool is_in_the_wave = false;
+  std::optional<std::size_t> wave_directory;  // Which of them it has, once the wave has begun.
   std::vector<TimedEvent> events;
 };
 
@@ -34,7 +34,8 @@ struct History {
 
   std::shared_ptr<const Network> network;
   std::shared_ptr<const Directory> directory;
-  std::array<std::shared_ptr<const Directory>, 2> wave_directories;  // They differ by a row, so catalogues are fetched.
+  // The first leader of the wave has the second, which lacks some of it. So catalogues and due changes are fetched.
+  std::array<std::shared_ptr<const Directory>, 2> wave_directories;
   std::map<PublicKey, SecretKey> keys;
   std::vector<Life> lives;
   MemoryArchive log;  // Everything that the first node ever stored.

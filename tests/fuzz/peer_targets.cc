@@ -47,7 +47,7 @@ void live_through(const Moment& moment, const std::function<std::vector<Event>(L
       host.step(*next);
     }
     host.view();
-    Host(history, {life.relay, host.store(), {}, life.is_in_the_wave}).step({life.events.back().now, Tick{}});
+    Host(history, {life.relay, host.store(), {}, life.wave_directory}).step({life.events.back().now, Tick{}});
   } catch (const Error& stop) {
     expect(is_deliberate_stop(moment, stop.what()), stop.what());
   }
