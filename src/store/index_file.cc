@@ -14,6 +14,7 @@ namespace {
 
 // With the historian's waits between them, they take over four minutes. A disk that was only away is back by then.
 constexpr int kTriesToRead = 10;
+constexpr const char* kFinishedCopy = ".mended";
 
 // An earlier copy may be all that is left of older epochs.
 std::string unused_name(const std::string& wanted) {
@@ -63,16 +64,13 @@ class IndexFile final : public Store {
       copy->checkpoint();
     }
     const std::scoped_lock lock(reader_.mutex, writer_.mutex);
+    std::filesystem::rename(fresh, name_ + kFinishedCopy);
     is_open_ = false;
     reader_.connection.reset();
     writer_.connection.reset();
-    const std::string aside = unused_name(name_ + ".damaged");
-    for (const char* suffix : {"", "-wal"}) {
-      if (std::filesystem::exists(name_ + suffix)) std::filesystem::rename(name_ + suffix, aside + suffix);
-    }
-    std::filesystem::rename(fresh, name_);
     is_damaged_ = has_failed_a_read_ = false;
     failed_tries_ = 0;
+    put_any_copy_in_place();
     throw Error("{} was deleted or damaged, and is made again from what is left of it and from the log", name_);
   }
 
@@ -133,9 +131,23 @@ class IndexFile final : public Store {
     throw;
   }
 
+  // A finished copy may be all that is left, so whoever next opens the file completes what a failure or a kill cut
+  // short.
+  void put_any_copy_in_place() const try {
+    if (!std::filesystem::exists(name_ + kFinishedCopy)) return;
+    const std::string aside = unused_name(name_ + ".damaged");
+    for (const char* suffix : {"-wal", ""}) {
+      if (std::filesystem::exists(name_ + suffix)) std::filesystem::rename(name_ + suffix, aside + suffix);
+    }
+    std::filesystem::rename(name_ + kFinishedCopy, name_);
+  } catch (const std::filesystem::filesystem_error& failure) {
+    throw Error("cannot replace {}: {}. The node tries again by itself", name_, failure.code().message());
+  }
+
   void open() const {
     const std::scoped_lock lock(reader_.mutex, writer_.mutex);
     if (is_open_) return;
+    put_any_copy_in_place();
     if (std::filesystem::is_directory(name_)) throw Damaged("it is a folder");
     writer_.connection = connect_to_index(name_);
     reader_.connection = connect_to_index(name_);

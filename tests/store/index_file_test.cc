@@ -121,6 +121,24 @@ TEST_F(IndexFileTest, LosesNothingToAFlippedBitInOneValueOfAVolume) {
   }
 }
 
+TEST_F(IndexFileTest, LosesNothingIfItsCopyCannotBePutInPlaceAtFirst) {
+  for (const bool is_killed : {false, true}) {
+    std::string bytes = read_file(file);
+    bytes.at(18) ^= 4;
+    write_file_atomically(file, bytes);
+    auto store = open_index_file(file);
+    EXPECT_THROW(store->get(key_of(5)), Error);
+    const fs::path obstacle = scratch / (is_killed ? "history.damaged-2-wal" : "history.damaged-wal");
+    fs::create_directory(obstacle);
+    EXPECT_THROW(store->compact(), Error);
+    EXPECT_THROW(store->get(key_of(5)), Error);
+    fs::remove(obstacle);
+    if (is_killed) store = open_index_file(file);
+    store->compact();
+    expect_every_epoch(*store);
+  }
+}
+
 TEST_F(IndexFileTest, LosesNothingToAHeaderThatForbidsWriting) { expect_it_is_mended_after_a_flip_of(18); }
 
 // As by two runs of rsync, of which the first is beside a running node.
