@@ -268,10 +268,10 @@ const Context& History::context(Epoch epoch) const {
 
 Host::Host(const History& history, const Life& life)
     : store_(life.store),
-      protocol_(make_protocol(history.network, settings_of(life),
-                              life.wave_directory ? history.wave_directories.at(*life.wave_directory) : history.directory,
-                              store_, life.entropy,
-                              [random = Random(life.entropy, "fresh")]() mutable { return random.digest(); })) {}
+      protocol_(make_protocol(
+          history.network, settings_of(life),
+          life.wave_directory ? history.wave_directories.at(*life.wave_directory) : history.directory, store_,
+          life.entropy, [random = Random(life.entropy, "fresh")]() mutable { return random.digest(); })) {}
 
 std::vector<Effects> Host::step(const TimedEvent& event, std::vector<Job>* held) {
   std::vector<Effects> all;

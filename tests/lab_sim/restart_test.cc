@@ -613,6 +613,21 @@ TEST_F(CutOffCommittee, ANodeWithoutAVoicePassesEndorsementsOnAndSignsNone) {
   EXPECT_EQ(renewed.view().restart.floor, Epoch{0});
 }
 
+TEST_F(CutOffCommittee, ItsOrphanIsJudgedByEachNodeThatFetchesIt) {
+  scene.restarter.restart();
+  scene.heal_and_recover();
+  const Key verdict{Table::kVerdict, {2}};
+  const Bytes sealed = members.front()->disk.get(verdict).value();
+  for (const Machine* node : others) EXPECT_EQ(node->disk.get(verdict), sealed);
+
+  Machine& node = *others.front();  // As if it had been stopped before it came to that.
+  node.kill();
+  node.disk.commit(std::array{Write{verdict}});
+  node.start();
+  scene.run_epochs(2);
+  EXPECT_EQ(node.disk.get(verdict), sealed);
+}
+
 TEST_F(CutOffCommittee, ItsOrphanIsFetchedAgainWhereItHasRotted) {
   scene.restarter.restart();
   scene.heal_and_recover();

@@ -13,16 +13,20 @@ constexpr Milliseconds kBetweenLooksForVerdicts{100};  // Reading one takes this
 
 }  // namespace
 
-MissingVerdicts::MissingVerdicts(const Archive& archive, Outbox& outbox, bool is_archive)
+MissingVerdicts::MissingVerdicts(const Archive& archive, const Gaps& gaps, Outbox& outbox, bool is_archive)
     : archive_(archive),
+      gaps_(gaps),
       outbox_(outbox),
       is_archive_(is_archive),
-      next_(archive.get(kVerdictsSearchedUpTo).transform(decode<Epoch>).value_or(Epoch{})) {}
+      next_(archive.get(kVerdictsSearchedUpTo).transform(decode<Epoch>).value_or(Epoch{})) {
+  if (is_archive) return;
+  for (const Epoch epoch : gaps.possible_orphans()) again_[epoch] = {};
+}
 
 void MissingVerdicts::advance(const std::shared_ptr<const Network>& network, Epoch end, Milliseconds rest) {
   if (!is_archive_) {  // It may drop epochs, and fetch them again.
     if (std::exchange(next_, {}) != Epoch{0}) outbox_.store({kVerdictsSearchedUpTo});
-    return;
+    end = {};
   }
   if (being_judged_ || (next_ >= end && again_.empty()) || !outbox_.due(next_turn_at_)) return;
   const std::optional<Epoch> epoch = take_next(end);
@@ -45,7 +49,7 @@ std::optional<Epoch> MissingVerdicts::take_next(Epoch end) {
 }
 
 void MissingVerdicts::look_again_at(Epoch epoch) {
-  if (!is_archive_ || epoch > next_) return;
+  if (is_archive_ ? epoch > next_ : !gaps_.may_be_orphan(epoch)) return;
   again_[epoch] = outbox_.now.steady + kBetweenLooksForVerdicts;
   outbox_.due(again_[epoch]);
   note_search();
@@ -53,6 +57,7 @@ void MissingVerdicts::look_again_at(Epoch epoch) {
 
 // A restart goes on from the first epoch that is not done with.
 void MissingVerdicts::note_search() {
+  if (!is_archive_) return;
   const Epoch first = std::min(being_judged_.value_or(next_), again_.empty() ? next_ : again_.begin()->first);
   outbox_.store({kVerdictsSearchedUpTo, encode(first)});
 }

@@ -15,7 +15,7 @@ Retention::Retention(const LocalState& local, Outbox& outbox, Peers& peers)
       outbox_(outbox),
       peers_(peers),
       custody_(local.archive.load<Custody>(Table::kCustody).value_or(Custody{})),
-      missing_verdicts_(local.archive, outbox, local.settings.archive) {}
+      missing_verdicts_(local.archive, local.gaps, outbox, local.settings.archive) {}
 
 void Retention::enter(const Context& context) {
   const Epoch end = context.epoch();
