@@ -117,8 +117,7 @@ std::optional<Bytes> read_indexed(sqlite::Connection& connection, const Key& key
   return query.bind(name).next_row() ? std::optional(unpack_value(key, query.bytes(0))) : std::nullopt;
 }
 
-void write_indexed(sqlite::Connection& connection, std::span<const Write> writes) {
-  if (sqlite3_get_autocommit(connection.handle()) == 0) connection.execute("ROLLBACK");  // The last one failed.
+void write_indexed(sqlite::Connection& connection, std::span<const Write> writes) try {
   connection.execute("BEGIN IMMEDIATE");
   std::set<Key> parity_keys;
   for (const Write& write : writes) {
@@ -127,6 +126,9 @@ void write_indexed(sqlite::Connection& connection, std::span<const Write> writes
   }
   for (const Key& key : parity_keys) put_entry(connection, {key, parity_of(connection, key)});
   connection.execute("COMMIT");
+} catch (const std::exception&) {  // At once, or a rebuild would read the new entries beside the old parity.
+  sqlite3_exec(connection.handle(), "ROLLBACK", nullptr, nullptr, nullptr);
+  throw;
 }
 
 std::set<Key> checked_keys(sqlite::Connection& connection) {

@@ -115,7 +115,7 @@ TEST_F(IndexFileTest, LosesNothingToAFlippedBitInOneValueOfAVolume) {
     bytes.at(bytes.find(text_of(*shelf(damaged).value)) + 9) ^= 4;
     write_file_atomically(file, bytes);
     const auto store = open_index_file(file);
-    EXPECT_THROW(store->commit(std::array{shelf(1)}), Error);
+    EXPECT_THROW(store->commit(std::array{Write{shelf(1).key, Bytes{7}}}), Error);
     EXPECT_THROW(store->compact(), Error);
     for (const std::uint32_t slot : {0, 1, 2, 3}) EXPECT_EQ(store->get(shelf(slot).key), shelf(slot).value);
   }
