@@ -117,6 +117,8 @@ class TwoReleasesTest(NetworkTest):
             self.upgrade(node)
             need(lambda node=node: node.status().get("voting"), "its vote")
         need(lambda: first.status()["upgrade"], "the notice")
+        said = first.tool("status").stdout  # The switch may have come meanwhile.
+        promise(("starts at epoch" in said) == ("three quarters" in said), f"status hides the condition: {said}")
         for rules in range(first.status()["rules"] + 1, unknown_rules + 1):
             promise(until(lambda rules=rules: first.status()["rules"] == rules, 60), "the rules did not switch")
         starts = first.epoch() // 3 * 3

@@ -74,8 +74,9 @@ std::string summary_of(const LocalNode& node) {
                      node.status.at("directory_stale") == true ? ", and stale" : ""));
   }
   if (const Json& upgrade = node.status.at("upgrade"); !upgrade.is_null()) {
-    line("upgrade", fmt::format("version {} of the rules starts at epoch {}", upgrade.at("rules").get<int>(),
-                                upgrade.at("starts").get<std::int64_t>()));
+    line("upgrade", fmt::format("version {} of the rules starts at epoch {} at the earliest. It is put off while under "
+                                "three quarters of the regulars report with it, so have the dead unlisted",
+                                upgrade.at("rules").get<int>(), upgrade.at("starts").get<std::int64_t>()));
   }
   if (node.status.at("verdict_age_ms").is_null()) {
     line("verdict", "none yet");
