@@ -149,7 +149,8 @@ void Node::start() {
   local_.rights.attend(local_.gaps.back_from(open, has_reports ? 0 : 1));
   local_.rights.start(outbox_, *context_, local_.settings.relays);
   for (const HostedRelay& relay : local_.settings.relays) {
-    if (!local_.rights.may_vote_for(relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
+    const PublicKey& key = relay.key.public_key();
+    if (!local_.rights.may_vote_for(key) || local_.rights.has_just_inherited()) local_.key_watch.excuse(key);
   }
   enter(context_);
 }

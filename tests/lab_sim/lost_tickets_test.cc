@@ -267,6 +267,50 @@ TEST(LostDisks, OfTwoEpochsStopTheLogOnlyUntilTheirOperatorsVouch) {
   EXPECT_EQ(scene.open_epoch(), Epoch{4});
 }
 
+// The lost disks have reported in the stalled epoch, and their backups hold the same tickets.
+TEST(LostDisks, LeaveReportsThatTheirHeirsTakeForNoTwins) {
+  for (const Loss loss : {Loss::kEmptied, Loss::kDoubted}) {
+    Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24});
+    scene.run_epochs(2);
+    std::map<Machine*, Disk> backups;
+    std::size_t seats = 0;
+    for (Machine* node : scene.simulation.honest_machines()) {
+      if (node->view().seats.empty() || ++seats <= 2) backups[node] = node->disk;
+    }
+    scene.run_to_close(Seconds{-10});
+    for (const auto& [node, backup] : backups) node->lose_power();
+    scene.run_to_close(Seconds{60});
+    for (const auto& [node, backup] : backups) scene.faults.lose_disk(*node, loss, backup);
+    scene.simulation.run_for(kTimeToHeal);
+    EXPECT_EQ(vouch_for_the_lost_disks(scene), 8);
+    scene.run_epochs(1);
+    EXPECT_EQ(scene.last_sealed().block->header.reports, 10);
+    for (const auto& [node, backup] : backups) {
+      EXPECT_THAT(node->view().signed_elsewhere, testing::IsEmpty());
+      EXPECT_FALSE(node->holds_any_back());
+    }
+  }
+}
+
+// The others have endorsed it, and so do not pledge for the next epoch.
+TEST(LostDisks, HaveHeirsWithWhichARestartSucceedsThatFailedWithoutThem) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  for (const Host host : {0, 1, 2}) empty_disk(scene, host);
+  EXPECT_THROW(scene.run_epochs(1), Paused);
+  const RestartRecord record = scene.restarter.propose().value();
+  scene.restarter.publish(record, scene.simulation.honest_machines());
+  scene.simulation.run_for(kTimeToHeal);
+  ASSERT_EQ(scene.node(6).view().restart.endorsed_percent, 57);
+  EXPECT_EQ(vouch_for_the_lost_disks(scene), 3);
+  scene.run_epochs(1);
+  scene.run_to_close(kTimeToHeal);
+  ASSERT_EQ(scene.open_epoch(), Epoch{3});
+  scene.restarter.restart();
+  EXPECT_NO_THROW(scene.run_epochs(3));
+}
+
 TEST(LostDisks, HaveHeirsThatCanRestartTheLog) {
   Scene scene({.honest_nodes = 20, .honest_relays = 20, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24});
   scene.run_epochs(2);

@@ -110,15 +110,15 @@ std::vector<Write> SigningRights::inherit(const State& open, const std::set<Publ
   if (std::exchange(head_.quarantine, {})) {
     std::erase_if(tickets_, [&](const HeldTicket& held) { return !keys.contains(held.key); });
   }
-  for (HeldTicket& held : tickets_) held.is_suspended &= !keys.contains(held.key);
-
   std::map<PublicKey, Ticket> named = named_tickets(open, keys);
+  std::erase_if(tickets_, [&](const HeldTicket& held) { return is_named(held, named); });
+  for (HeldTicket& held : tickets_) held.is_suspended &= !keys.contains(held.key);
+  for (const PublicKey& key : keys)
+    tickets_.push_back({key, named.try_emplace(key, kBlankTicket).first->second, open.epoch});
+
   const Epoch before = gaps_.back_from(open.epoch, 1);
   const std::set<PublicKey> spoke_before = keys_held_in(before);
-  const std::vector<PublicKey> vote_now = keys_that_hold(named);
-  for (const PublicKey& key : keys) {
-    const Ticket ticket = named.try_emplace(key, kBlankTicket).first->second;
-    if (!std::ranges::binary_search(vote_now, key)) tickets_.push_back({key, ticket, open.epoch});
+  for (const auto& [key, ticket] : named) {
     if (spoke_before.contains(key)) continue;
     std::erase_if(lately_named_, [&](const NamedTicket& each) { return each.state == before && each.key == key; });
     lately_named_.push_back({before, key, ticket});
