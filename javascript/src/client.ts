@@ -70,13 +70,14 @@ const unixSeconds = (): bigint => BigInt(Math.floor(Date.now() / 1000));
 
 const bothClocksMs = (): [now: bigint, steady: bigint] => [BigInt(Date.now()), BigInt(Math.floor(performance.now()))];
 
-/** Until the time is up, the signal comes, or one of `sooner` settles. */
-async function nap(ms: number, signal?: AbortSignal, sooner: Promise<void>[] = []): Promise<void> {
+/** Until the time is up, the signal comes, or the function that `sooner` is given is called. */
+async function nap(ms: number, signal?: AbortSignal, sooner?: (wake: () => void) => void): Promise<void> {
   let wake = (): void => undefined;
   const woken = new Promise<void>((resolve) => (wake = resolve));
   const timer = setTimeout(wake, ms);
   signal?.addEventListener("abort", wake);
-  await Promise.race([woken, ...sooner]);
+  sooner?.(wake);
+  await woken;
   signal?.removeEventListener("abort", wake);
   clearTimeout(timer);
 }
@@ -84,6 +85,7 @@ async function nap(ms: number, signal?: AbortSignal, sooner: Promise<void>[] = [
 export class Client {
   readonly #core: Core;
   readonly #handle: Pointer;
+  readonly #shown: Pointer; // What the other knew when it was last saved. A later verdict could still be rolled back.
   readonly #store: Store | null;
   readonly #fetch: Fetch;
   readonly #environment?: () => string[]; // If requests go directly.
@@ -95,6 +97,7 @@ export class Client {
   private constructor(core: Core, store: Store | null, fetch: Fetch | undefined, platform: Platform) {
     this.#core = core;
     this.#handle = core.call((exports) => exports.driftway_new());
+    this.#shown = core.call((exports) => exports.driftway_new());
     this.#store = store;
     this.#fetch = platform.guarded(fetch ?? ((url, init) => globalThis.fetch(url, init)));
     this.#environment = fetch ? undefined : platform.environment;
@@ -121,7 +124,9 @@ export class Client {
     if (from !== undefined && named.length === 0) named.push("");
     const settings = [...named.map((url): [string, string] => ["from", url]), ...settingsOf(others)];
     core.call((exports) => {
-      client.#check(exports.driftway_configure(client.#handle, ...core.lendSettings(settings)));
+      for (const handle of [client.#handle, client.#shown]) {
+        client.#check(exports.driftway_configure(handle, ...core.lendSettings(settings)), handle);
+      }
       client.#check(exports.driftway_load_bytes(client.#handle, core.lendBytes(trusted), trusted.length));
     });
     for (const url of named) {
@@ -129,6 +134,7 @@ export class Client {
       if (objection) throw new DriftwayError("BAD_ARGUMENT", objection.message);
     }
     await client.#exchangeState(false);
+    client.#show();
     return client;
   }
 
@@ -136,9 +142,11 @@ export class Client {
   refresh({ signal }: { signal?: AbortSignal } = {}): Promise<void> {
     const refreshed = this.#queue.then(async () => {
       try {
+        await this.#exchangeState(false); // Another run may have kept the checkpoint young.
         await this.#step(signal);
       } finally {
         await this.#exchangeState(true);
+        this.#show();
       }
     });
     this.#queue = refreshed.catch(() => undefined);
@@ -182,7 +190,8 @@ export class Client {
     const settings = settingsOf(valuesOf(filter, FILTERS));
     return core.call((exports) => {
       const choice = core.lendRoom();
-      this.#check(exports.driftway_choose_at(this.#handle, ...core.lendSettings(settings), unixSeconds(), choice));
+      const code = exports.driftway_choose_at(this.#shown, ...core.lendSettings(settings), unixSeconds(), choice);
+      this.#check(code, this.#shown);
       const filterName = JSON.stringify(settings);
       const made = new Choice(core, core.fields(choice).u32(), this.#choices.get(filterName));
       if (this.#choices.size >= MOST_FILTERS || made.epoch !== this.#lastEpoch) this.#choices.clear();
@@ -195,6 +204,7 @@ export class Client {
   async #step(signal?: AbortSignal): Promise<void> {
     const core = this.#core;
     const downloads = new Map<number, Download>();
+    let wake = (): void => undefined;
     core.call((exports) => this.#check(exports.driftway_begin_refresh(this.#handle, core.lendEntropy())));
     try {
       for (;;) {
@@ -205,16 +215,13 @@ export class Client {
         if (kind === GET) {
           const objection = this.#objectionTo(url);
           if (objection?.code === "BAD_ARGUMENT") throw objection;
-          downloads.set(
-            number,
-            new Download(objection ? () => Promise.reject(objection) : this.#fetch, url, mostBytes),
-          );
+          const fetch = objection ? () => Promise.reject(objection) : this.#fetch;
+          downloads.set(number, new Download(fetch, url, mostBytes, () => wake()));
         } else if (kind === DROP) {
           downloads.get(number)?.drop();
           downloads.delete(number);
         } else {
-          const endings = Array.from(downloads.values(), ({ ended }) => ended);
-          await nap(waitMs, signal, endings);
+          await nap(waitMs, signal, (ends) => (wake = ends));
         }
       }
     } finally {
@@ -266,7 +273,7 @@ export class Client {
         return true;
       }
       const pause = retryAfter === null ? 0 : core.lendText(retryAfter);
-      this.#check(exports.driftway_deliver(this.#handle, number, status, pause, core.lendBytes(body), body.length));
+      this.#check(exports.driftway_deliver(this.#handle, number, status, pause, ...core.lendJoined(body)));
       return true;
     });
   }
@@ -294,7 +301,6 @@ export class Client {
       const isDone =
         (await exchangeAt(suffix, Boolean)) || (await exchangeAt("", (kept) => !kept || !this.#isForeign(kept)));
       if (!isDone) await exchangeAt(suffix, () => true);
-      this.#unsaved = undefined;
     } catch (cause) {
       const words = cause instanceof DriftwayError ? cause.message : wordsOf(cause);
       throw (this.#unsaved = new DriftwayError("BAD_FILE", `the state cannot be read or saved: ${words}`, { cause }));
@@ -317,20 +323,31 @@ export class Client {
       if (kept && !this.#isForeign(kept)) {
         this.#check(exports.driftway_resume_bytes(this.#handle, core.lendBytes(kept), kept.length, unixSeconds()));
       }
-      if (!saves) return undefined;
-      const state = core.lendRoom();
-      this.#check(exports.driftway_save(this.#handle, state));
-      const { u32 } = core.fields(state);
-      return core.copy(u32(), u32());
+      return saves ? core.copy(...this.#state()) : undefined;
     });
   }
 
-  #errorOf(code: number, advice = ""): DriftwayError {
-    const message = this.#core.call((exports) => this.#core.text(exports.driftway_error(this.#handle)));
+  #state(): [Pointer, size: number] {
+    const core = this.#core;
+    return core.call((exports) => {
+      const state = core.lendRoom();
+      this.#check(exports.driftway_save(this.#handle, state));
+      const { u32 } = core.fields(state);
+      return [u32(), u32()];
+    });
+  }
+
+  #show(): void {
+    this.#core.call((exports) => this.#check(exports.driftway_load_bytes(this.#shown, ...this.#state()), this.#shown));
+    this.#unsaved = undefined;
+  }
+
+  #errorOf(code: number, advice = "", handle = this.#handle): DriftwayError {
+    const message = this.#core.call((exports) => this.#core.text(exports.driftway_error(handle)));
     return new DriftwayError(CODES[code - 1] ?? "FAILED", message + advice);
   }
 
-  #check(code: number): void {
-    if (code !== 0) throw this.#errorOf(code);
+  #check(code: number, handle = this.#handle): void {
+    if (code !== 0) throw this.#errorOf(code, "", handle);
   }
 }

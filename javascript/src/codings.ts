@@ -3,6 +3,9 @@
 //
 // To download by `node:http` instead would go around an app's global dispatcher, which may be its proxy, and would not
 // help an app that gives its own `fetch`. But every copy of undici shows the headers on a channel before it reads them.
+//
+// An app's `fetch` may ask a gateway, under any URL, so nothing tells which answer is ours. While a download awaits its
+// headers, this therefore holds for every answer in the process. No sound server stacks codings.
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import type { Fetch } from "./download.js";
 
@@ -10,25 +13,22 @@ const CHANNEL = "undici:request:headers";
 const REFUSED = "refused-encoding";
 
 interface Arrival {
-  request: { path: string };
   /** Each name is followed by its value. */
   response: { headers: unknown };
 }
 
-/** Takes out the codings, unless they are one gzip. */
+/** Takes out the codings, if there are several. */
 function disarm(headers: (Buffer | string)[]): void {
   const places = [...headers.keys()].filter((at) => at % 2 === 0 && /^content-encoding$/i.test(String(headers[at])));
-  if (/^\s*(identity|(x-)?gzip)?\s*$/i.test(places.map((at) => String(headers[at + 1])).join())) return;
+  if (places.length <= 1 && !places.some((at) => String(headers[at + 1]).includes(","))) return;
   for (const at of places) headers[at] = Buffer.from(REFUSED);
 }
 
 export function refusingStackedCodings(fetch: Fetch): Fetch {
   return async (url, init) => {
-    const { pathname } = new URL(url);
-    const file = pathname.slice(pathname.lastIndexOf("/v1/")); // An app's `fetch` may ask elsewhere for it.
     const inspect = (message: unknown): void => {
-      const { request, response } = message as Arrival;
-      if (request.path.includes(file) && Array.isArray(response.headers)) disarm(response.headers as Buffer[]);
+      const { headers } = (message as Arrival).response;
+      if (Array.isArray(headers)) disarm(headers as Buffer[]);
     };
     subscribe(CHANNEL, inspect);
     try {

@@ -157,10 +157,18 @@ export class Core {
     return pointer;
   }
 
+  lendJoined(parts: Uint8Array[]): [Pointer, size: number] {
+    const pointer = this.lendRoom(parts.reduce((sum, part) => sum + part.length, 0));
+    let size = 0;
+    for (const part of parts) {
+      new Uint8Array(this.exports.memory.buffer).set(part, pointer + size);
+      size += part.length;
+    }
+    return [pointer, size];
+  }
+
   lendBytes(bytes: Uint8Array): Pointer {
-    const pointer = this.lendRoom(bytes.length);
-    new Uint8Array(this.exports.memory.buffer).set(bytes, pointer);
-    return pointer;
+    return this.lendJoined([bytes])[0];
   }
 
   lendText(text: string): Pointer {

@@ -9,8 +9,10 @@ export interface Answer {
   retryAfter: string | null;
   /** Of a redirect. */
   location?: string | null;
-  body: Uint8Array;
+  body: Uint8Array[];
 }
+
+const BLOCK_BYTES = 1 << 18;
 
 /** `fetch` refuses a URL that has a password, and would show it in saying so. */
 function withoutPassword(text: string): [string, Record<string, string>] {
@@ -27,18 +29,24 @@ export class Download {
   receivedBytes = 0;
   statedBytes = -1;
   answer?: Answer;
-  /** It never rejects. */
-  readonly ended: Promise<void>;
   private readonly control = new AbortController();
 
-  constructor(fetch: Fetch, url: string, mostBytes: number) {
-    this.ended = this.run(fetch, url, mostBytes).then(
-      (answer) => void (this.answer = answer),
-      (error) => {
+  /** It calls `hasNews` at its end, and at each block, since all downloads share one budget. */
+  constructor(
+    fetch: Fetch,
+    url: string,
+    mostBytes: number,
+    private readonly hasNews: () => void,
+  ) {
+    void this.run(fetch, url, mostBytes)
+      .catch((error) => {
         this.drop();
-        this.answer = { status: 0, retryAfter: null, body: new TextEncoder().encode(wordsOf(error)) };
-      },
-    );
+        return { status: 0, retryAfter: null, body: [new TextEncoder().encode(wordsOf(error))] };
+      })
+      .then((answer) => {
+        this.answer = answer;
+        hasNews();
+      });
   }
 
   drop(): void {
@@ -59,22 +67,29 @@ export class Download {
     if (!response.headers.has("Content-Encoding")) {
       this.statedBytes = Number(/^\d{1,15}$/.exec(response.headers.get("Content-Length") ?? "")?.[0] ?? -1);
     }
-    // Each piece is copied into one buffer, or a server could fill the memory with pieces of one byte.
-    let body = new Uint8Array(0);
+    // Pieces are copied into blocks, or a server could fill the memory with pieces of one byte.
+    const body: Uint8Array[] = [];
     const reader = response.body?.getReader();
     for (let read = await reader?.read(); read && !read.done; read = await reader?.read()) {
-      const size = this.receivedBytes + read.value.length;
-      if (size > mostBytes) throw new Error(`its answer is longer than ${mostBytes} bytes`);
-      if (size > body.length) {
-        const larger = new Uint8Array(Math.min(2 * size, mostBytes));
-        larger.set(body);
-        body = larger;
+      this.control.signal.throwIfAborted(); // An app's `fetch` may ignore it.
+      if (this.receivedBytes + read.value.length > mostBytes) {
+        throw new Error(`its answer is longer than ${mostBytes} bytes`);
       }
-      body.set(read.value, this.receivedBytes);
-      this.receivedBytes = size;
+      for (let rest = read.value; rest.length > 0;) {
+        const at = this.receivedBytes % BLOCK_BYTES;
+        if (at === 0) {
+          body.push(new Uint8Array(BLOCK_BYTES));
+          this.hasNews();
+        }
+        const part = rest.subarray(0, BLOCK_BYTES - at);
+        body[body.length - 1].set(part, at);
+        this.receivedBytes += part.length;
+        rest = rest.subarray(part.length);
+      }
     }
     const retryAfter = response.headers.get("Retry-After");
     const location = Math.floor(response.status / 100) === 3 ? response.headers.get("Location") : null;
-    return { status: response.status, retryAfter, location, body: body.subarray(0, this.receivedBytes) };
+    const filled = body.map((block, place) => block.subarray(0, this.receivedBytes - place * BLOCK_BYTES));
+    return { status: response.status, retryAfter, location, body: filled };
   }
 }

@@ -7,8 +7,8 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, mock, test, type TestContext } from "node:test";
-import { gzipSync } from "node:zlib";
-import { type Filter, open, type Options } from "driftway-audit";
+import { brotliCompressSync, constants, deflateSync, gzipSync } from "node:zlib";
+import { type Filter, open, type Options, type Store } from "driftway-audit";
 import { CASES, fileOf } from "./vectors.js";
 
 const valueOf = (wanted: string): string =>
@@ -188,6 +188,77 @@ await test("stacked codings are refused through an app's own fetch too, and one 
   for (const from of [twice, await coded(Array(6).fill("gzip").join(), Buffer.alloc(20_000))]) {
     await assert.rejects((await client({ from, fetch: own })).refresh(), { message: /coding that was not asked for/ });
   }
+});
+
+await test("and through one that asks a gateway, in its own way", async (context) => {
+  const gateway = await mirror(context, (_, response) =>
+    response.writeHead(200, { "Content-Encoding": "gzip, gzip" }).end(gzipSync(gzipSync(VERDICT))),
+  );
+  const own = (url: string) => fetch(`${gateway}/?url=${encodeURIComponent(url)}`);
+  const asking = await client({ from: "mirror.invalid", fetch: own });
+  await assert.rejects(asking.refresh(), { message: /coding that was not asked for/ });
+});
+
+await test("one coding, of any kind, is broken off or refused", async (context) => {
+  const zeros = Buffer.alloc(80 << 20);
+  const quickly = { params: { [constants.BROTLI_PARAM_QUALITY]: 1 } };
+  for (const [coding, packed] of Object.entries({
+    br: brotliCompressSync(zeros, quickly),
+    deflate: deflateSync(zeros),
+  })) {
+    for (const body of [packed, Buffer.alloc(20_000, 0xff)]) {
+      const from = await mirror(context, (_, response) =>
+        response.writeHead(200, { "Content-Encoding": coding }).end(body),
+      );
+      await assert.rejects((await client({ from, timeout: 2 })).refresh(), { code: "NO_VERDICT" });
+    }
+  }
+});
+
+await test("quick mirrors share one budget", async () => {
+  const piece = new Uint8Array(1 << 16);
+  const held = new Map<string, number>();
+  let [most, allAsked] = [0, (): void => undefined];
+  const start = new Promise<void>((resolve) => (allAsked = resolve));
+  const lie = async (url: string, { signal }: RequestInit): Promise<Response> => {
+    if (!url.includes("/refresh/")) return new Response(null, { status: 404 });
+    if (held.set(url, 0).size === 2) allAsked();
+    await start;
+    const pull = (stream: ReadableStreamDefaultController): void => {
+      if (signal?.aborted) return;
+      most = Math.max(
+        most,
+        [...held.set(url, held.get(url)! + piece.length).values()].reduce((sum, each) => sum + each),
+      );
+      stream.enqueue(piece);
+    };
+    signal?.addEventListener("abort", () => held.delete(url));
+    return new Response(new ReadableStream({ pull }));
+  };
+  await assert.rejects((await client({ from: ["a.invalid", "b.invalid"], fetch: lie })).refresh(), {
+    code: "NO_VERDICT",
+  });
+  assert.ok(most > 60 << 20 && most < 80 << 20, `${most} bytes`);
+});
+
+await test("a refresh begins with what another run has saved", async (context) => {
+  const state = join(folder, "shared");
+  const cutOff = await client({ state, from: "127.0.0.1:1" });
+  await (await client({ state, from: await mirror(context, honest) })).refresh();
+  await cutOff.refresh();
+});
+
+await test("nothing is chosen from a verdict that is still being saved", async (context) => {
+  const state: Store = {
+    async update(change) {
+      if (!change(undefined)) return;
+      await Promise.resolve();
+      assert.throws(() => asking.choose(), { code: "NO_VERDICT" });
+    },
+  };
+  const asking = await client({ state, from: await mirror(context, honest) });
+  await asking.refresh();
+  assert.ok(asking.choose().count > 0);
 });
 
 await test("a follower goes on after its clock is set back", async (context) => {

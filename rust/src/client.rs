@@ -94,14 +94,8 @@ impl Client {
             .try_for_each(|url| http.may_get(url))
             .map_err(|cause| Error::new(Code::BadArgument, cause.to_string()))?;
         let clock = options.clock.unwrap_or(SystemTime::now);
-        if let Some(path) = state {
-            let own =
-                core.state_suffix().and_then(|suffix| state::own_path(path, &suffix, |kept| core.is_foreign(kept)));
-            let resumed = own.and_then(|own| core.resume(state::read(&own)?, unix_ms(clock()) / 1000));
-            resumed.map_err(|cause| bad_state(path, cause))?;
-        }
         let (core, state) = (Mutex::new(Held { core, saving: Saving::Done }), state.map(Into::into));
-        Ok(Self {
+        let client = Self {
             core,
             saved: Condvar::new(),
             opened_at: Instant::now(),
@@ -109,12 +103,14 @@ impl Client {
             state,
             http: Arc::new(http),
             clock,
-        })
+        };
+        client.resume().map(|()| client)
     }
 
     /// Gets the current verdict, and saves the state. It fails unless the client then has a verdict that it may use.
     pub fn refresh(&self) -> Result<(), Error> {
         let _alone = self.refreshing.lock().unwrap();
+        self.resume().ok(); // Another run may have kept the checkpoint young. A fault shows in the saving.
         let mut downloads = Downloads::new(self.http.clone());
         let mut core = self.core();
         // SAFETY: the handle is locked.
@@ -200,13 +196,23 @@ impl Client {
         }
     }
 
+    fn own_path(&self, named: &Path) -> io::Result<PathBuf> {
+        let suffix = self.core().state_suffix()?;
+        state::own_path(named, &suffix, |kept| self.core().is_foreign(kept))
+    }
+
+    fn resume(&self) -> Result<(), Error> {
+        let Some(path) = &self.state else { return Ok(()) };
+        let kept = self.own_path(path).and_then(|own| state::read(&own));
+        kept.and_then(|kept| self.core().resume(kept, self.now())).map_err(|cause| bad_state(path, cause))
+    }
+
     /// Takes in what other runs have saved meanwhile, so that none is ever set back.
     fn save(&self, mut core: MutexGuard<'_, Held>) -> Result<(), Error> {
         let Some(path) = &self.state else { return Ok(()) };
         core.saving = Saving::Since(Instant::now());
-        let suffix = core.state_suffix();
         drop(core);
-        let own = suffix.and_then(|suffix| state::own_path(path, &suffix, |kept| self.core().is_foreign(kept)));
+        let own = self.own_path(path);
         let merge = |kept| {
             let core = self.core();
             core.resume(kept, self.now()).and_then(|()| core.saved())

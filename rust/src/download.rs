@@ -8,6 +8,9 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::Duration;
 
+/// After so many more bytes a download waits until the core has seen them, since all share one budget.
+const BETWEEN_LOOKS_BYTES: usize = 1 << 20;
+
 /// What a server said, beside the body.
 #[derive(Clone, Debug, Default)]
 pub struct Answer {
@@ -56,6 +59,7 @@ pub struct Received {
 struct Body {
     received: Weak<Mutex<Received>>,
     most_bytes: usize,
+    events: Sender<Event>,
 }
 
 impl Body {
@@ -66,12 +70,18 @@ impl Body {
 
 impl Write for Body {
     fn write(&mut self, more: &[u8]) -> io::Result<usize> {
-        let received = self.received()?;
-        let bytes = &mut received.lock().unwrap().bytes;
-        if bytes.len() + more.len() > self.most_bytes {
+        let size = self.received()?.lock().unwrap().bytes.len();
+        if size + more.len() > self.most_bytes {
             return Err(io::Error::other(format!("its answer is longer than {} bytes", self.most_bytes)));
         }
-        bytes.write(more)
+        let taken = more.len().min(BETWEEN_LOOKS_BYTES - size % BETWEEN_LOOKS_BYTES);
+        self.received()?.lock().unwrap().bytes.extend_from_slice(&more[..taken]);
+        if taken != 0 && (size + taken).is_multiple_of(BETWEEN_LOOKS_BYTES) {
+            let (pause, end_of_pause) = channel();
+            self.events.send(Event::Grown(pause)).ok();
+            end_of_pause.recv().ok();
+        }
+        Ok(taken)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -79,22 +89,27 @@ impl Write for Body {
     }
 }
 
-type Ending = (u32, io::Result<Answer>);
+enum Event {
+    Ended(u32, io::Result<Answer>),
+    /// A download pauses until this is dropped.
+    Grown(Sender<()>),
+}
 
 pub struct Downloads {
     http: Arc<dyn Http>,
     bodies: HashMap<u32, Arc<Mutex<Received>>>,
-    endings: (Sender<Ending>, Receiver<Ending>),
+    events: (Sender<Event>, Receiver<Event>),
+    pause: Option<Sender<()>>,
 }
 
 impl Downloads {
     pub fn new(http: Arc<dyn Http>) -> Self {
-        Self { http, bodies: HashMap::new(), endings: channel() }
+        Self { http, bodies: HashMap::new(), events: channel(), pause: None }
     }
 
     pub fn start(&mut self, number: u32, url: String, most_bytes: usize) {
-        let body = Body { received: Arc::downgrade(self.bodies.entry(number).or_default()), most_bytes };
-        let (http, ended) = (self.http.clone(), self.endings.0.clone());
+        let received = Arc::downgrade(self.bodies.entry(number).or_default());
+        let (http, body) = (self.http.clone(), Body { received, most_bytes, events: self.events.0.clone() });
         let run = move || {
             let header = |name: &str, value: &str| {
                 let Ok(received) = body.received() else { return };
@@ -105,10 +120,11 @@ impl Downloads {
                 }
             };
             let answer = catch_unwind(AssertUnwindSafe(|| http.get_with_headers(&url, &mut body.clone(), &header)));
-            ended.send((number, answer.unwrap_or_else(|_| Err(io::Error::other("the download panicked"))))).ok();
+            let answer = answer.unwrap_or_else(|_| Err(io::Error::other("the download panicked")));
+            body.events.send(Event::Ended(number, answer)).ok();
         };
         if let Err(error) = thread::Builder::new().spawn(run) {
-            self.endings.0.send((number, Err(error))).ok();
+            self.events.0.send(Event::Ended(number, Err(error))).ok();
         }
     }
 
@@ -125,8 +141,16 @@ impl Downloads {
     }
 
     /// The next to end within that time, with its body. If it had no whole answer, that has status 0 and the cause.
+    /// It returns early, with none, if one has grown much.
     pub fn wait(&mut self, time: Duration) -> Option<(u32, Answer, Received)> {
-        let (number, answer) = self.endings.1.recv_timeout(time).ok()?;
+        self.pause = None;
+        let (number, answer) = match self.events.1.recv_timeout(time).ok()? {
+            Event::Ended(number, answer) => (number, answer),
+            Event::Grown(pause) => {
+                self.pause = Some(pause);
+                return None;
+            }
+        };
         let body = std::mem::take(&mut *self.bodies.remove(&number)?.lock().unwrap());
         Some(match answer {
             Ok(answer) => (number, answer, body),

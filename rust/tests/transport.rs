@@ -9,6 +9,8 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::channel;
 use std::time::Duration;
 use std::{env, fs, thread};
@@ -64,6 +66,39 @@ fn an_endless_answer_is_broken_off_and_a_redirect_is_followed_only_to_https() {
         let error = open(&[&url], None, Curl::Direct).unwrap().refresh().unwrap_err();
         assert!(error.code == Code::NoVerdict && error.to_string().contains(cause), "{error}");
     }
+}
+
+/// The first sends 55 MiB and then waits, so the second has only the rest of the room.
+#[test]
+fn quick_mirrors_share_one_budget() {
+    static SECONDS_MIB: AtomicUsize = AtomicUsize::new(0);
+    static FIRST_HAS_SENT: Barrier = Barrier::new(2);
+    static SECOND_HAS_ENDED: Barrier = Barrier::new(2);
+    let lie = |url: &str, body: &mut dyn Write| {
+        if url.contains("a.invalid/v1/epochs/latest/refresh/") {
+            let sent = body.write_all(&vec![0; 55 << 20]);
+            FIRST_HAS_SENT.wait();
+            SECOND_HAS_ENDED.wait();
+            sent?;
+        } else if url.contains("/refresh/") {
+            FIRST_HAS_SENT.wait();
+            while body.write_all(&vec![0; 1 << 20]).is_ok() {
+                SECONDS_MIB.fetch_add(1, SeqCst);
+            }
+            SECOND_HAS_ENDED.wait();
+        }
+        Err(io::Error::other("no more"))
+    };
+    assert!(open(&["a.invalid", "b.invalid"], None, lie).unwrap().refresh().is_err());
+    assert!((10..20).contains(&SECONDS_MIB.load(SeqCst)), "{SECONDS_MIB:?}");
+}
+
+#[test]
+fn a_refresh_begins_with_what_another_run_has_saved() {
+    let state = &Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("shared-{}", std::process::id()));
+    let cut_off = open(&["127.0.0.1:1"], Some(state), Curl::Direct).unwrap();
+    open(&[&mirror(honestly)], Some(state), Curl::Direct).unwrap().refresh().unwrap();
+    cut_off.refresh().unwrap();
 }
 
 #[test]

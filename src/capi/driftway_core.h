@@ -162,7 +162,8 @@ int driftway_begin_refresh(driftway_client* client, const uint8_t* entropy);
 int driftway_step(driftway_client* client, int64_t now_ms, int64_t steady_ms, const driftway_action** action);
 
 /* How much of a download's body has come, and its Content-Length or -1. Say so before each step, or a long download
- * counts as stalled. This and the next ignore a download that was dropped. */
+ * counts as stalled. Step after each MiB too, since all downloads share one budget. This and the next ignore a download
+ * that was dropped. */
 int driftway_progress(driftway_client* client, uint32_t download, size_t received_bytes, int64_t stated_bytes);
 
 /* Ends a download with its HTTP status, its Retry-After header or NULL, and its body, also that of an error.
