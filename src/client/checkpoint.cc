@@ -94,7 +94,7 @@ Digest Checkpoint::follow(const RestartProof& proof, Epoch first_epoch, const Le
   term_start = first_epoch;
   committee = std::move(seated.at(attempt - record.attempts.begin()));
   trail.former.reset();
-  trail.restarts.push_back({record.base, first_epoch});
+  trail.restarts.push_back({record.base, first_epoch, record.base_hash});
   return left;
 }
 

@@ -21,6 +21,7 @@ inline constexpr std::chrono::days kLongestTrust{30};
 struct Skip {
   Epoch base;
   Epoch first_epoch;
+  Digest base_hash;
 };
 
 // How a checkpoint came to its committee. It is in no file, so it encodes as nothing.

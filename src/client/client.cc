@@ -189,6 +189,7 @@ void Client::resume(Client saved, WallTime now) {
   if (!is_same_term) return;
   memory_.checkpoint.in_office_at = std::max(checkpoint().in_office_at, saved.checkpoint().in_office_at);
   remember({.committees = saved.past_.committees});
+  additions_.restarted_at = std::max(restarted_at(), saved.restarted_at());  // It explains a gap among those.
 }
 
 void Client::refresh(const Source& source, WallTime now, Approach approach, const Proven& proven) {

@@ -53,6 +53,7 @@ void follow_source(Shown& shown, const Source& source, WallTime now, Turn& turn)
     (is_needed ? shown.outgoing : shown.passed).emplace(left).in_office_at = std::min(last.closed_at, now);
   });
   checkpoint.renew(bundle.seal, now);
+  shown.blames_clock = is_in_future(latest, now);
   check_clock(latest, now);
   require(!checkpoint.is_too_old(now), "its latest verdict is too old to trust");
   checkpoint.learn_mirrors(decode<Verdict>(bundle.unpack({})));
@@ -85,7 +86,8 @@ Bytes file_for(Inquiry& asked, const Source& source, const std::string& path) {
 }
 
 // A node that has not caught up after a minute is in a stall. Its held files serve, since a checkpoint has its seal's
-// own date. One that is busy gets another minute for as long as it makes headway.
+// own date. For as long as it makes headway, one that is busy gets another minute, and one whose pages have filled the
+// errand's room gets another errand.
 void ask_on(Errands& errands, const std::shared_ptr<Inquiry>& asked) {
   const auto run = [asked](const Source& source) {
     const Source files = [&](const std::string& path) { return file_for(*asked, source, path); };
@@ -101,7 +103,8 @@ void ask_on(Errands& errands, const std::shared_ptr<Inquiry>& asked) {
   const auto end = [&errands, asked, from = asked->shown.current.term_start](const std::vector<Problem>& problems) {
     Shown& shown = asked->shown;
     if (!asked->is_done) {
-      if (asked->is_busy && shown.current.term_start > from) return ask_on(errands, asked);
+      const bool lacked_room = !problems.empty() && problems.back().cause.contains(kOutOfRoom);
+      if ((asked->is_busy || lacked_room) && shown.current.term_start > from) return ask_on(errands, asked);
       if (asked->may_be_behind && !std::exchange(asked->takes_held, true)) return ask_on(errands, asked);
       shown.failure = fmt::format("{} gives no checkpoint: {}", shown.node,
                                   problems.empty() ? "it is slow" : problems.back().cause);
@@ -122,19 +125,25 @@ void ask_on(Errands& errands, const std::shared_ptr<Inquiry>& asked) {
               end);
 }
 
-[[noreturn]] void fail_to_renew(std::string_view cause) {
-  throw Failure(Cause::kCheckpointTooOld, "the checkpoint is over {} days old, and could not be renewed: {}",
-                kLongestTrust.count(), cause);
+[[noreturn]] void fail_to_renew(std::string_view cause, bool blames_clock) {
+  throw Failure(blames_clock ? Cause::kWrongClock : Cause::kCheckpointTooOld,
+                "the checkpoint is over {} days old, and could not be renewed: {}", kLongestTrust.count(), cause);
 }
 
 void renew_by_keys(Errands& errands, Client& client, WallTime now, std::function<void(const std::string&)> then) {
-  const auto take = [&client, now](const Source& source) {
-    client.renew(SignedCheckpoint::open(source(""), client.pins().renew_keys), now);
+  const auto blames_clock = std::make_shared<bool>();
+  const auto take = [&client, now, blames_clock](const Source& source) {
+    try {
+      client.renew(SignedCheckpoint::open(source(""), client.pins().renew_keys), now);
+    } catch (const Failure& failure) {
+      *blames_clock = *blames_clock || failure.cause == Cause::kWrongClock;
+      throw;
+    }
   };
   errands.add(client.pins().renew_from,
               {.run = take, .waits = kWaitsForCheckpoint, .deadline = errands.transport().deadline()},
-              [&client, now, then = std::move(then)](const std::vector<Problem>& problems) {
-                if (client.checkpoint().is_too_old(now)) fail_to_renew(told(problems));
+              [&client, now, blames_clock, then = std::move(then)](const std::vector<Problem>& problems) {
+                if (client.checkpoint().is_too_old(now)) fail_to_renew(told(problems), *blames_clock);
                 then("a pinned key");
               });
 }
@@ -147,14 +156,18 @@ void renew_by_keys(Errands& errands, Client& client, WallTime now, std::function
 }
 
 // Whether `host` has only not seen all of `later`'s history. Naming a true committee takes no key, so that history
-// must have a seal of the host's committee. If a restart has passed that over, it must rest on the one just before.
+// must have a seal of the host's committee. If a restart has passed that over, it must rest on the one just before, or
+// be a later attempt from the very seal on which the host's own restart rests.
 bool lags_behind(const Shown& host, const Shown& later) {
   const Checkpoint& own = host.current;
   if (own.term_start >= later.current.term_start) return false;
   if (later.tenure_of(own.committee_id()) != nullptr) return true;
-  const auto makes_orphan = [&](const Skip& skip) { return skip.base + 1 == host.latest; };
-  return host.latest == own.term_start && own.trail.former && later.tenure_of(*own.trail.former) != nullptr &&
-         std::ranges::any_of(later.current.trail.restarts, makes_orphan);
+  const auto makes_orphan = [&](const Skip& skip) {
+    if (own.trail.former) return skip.base + 1 == host.latest && later.tenure_of(*own.trail.former) != nullptr;
+    return !own.trail.restarts.empty() && skip.base_hash == own.trail.restarts.back().base_hash &&
+           skip.first_epoch > host.latest;
+  };
+  return host.latest == own.term_start && std::ranges::any_of(later.current.trail.restarts, makes_orphan);
 }
 
 // The latest committee that `needed` of them have reached. Throws Error unless all show parts of one history.
@@ -203,6 +216,7 @@ struct Poll {
   std::multimap<Epoch, std::string> alive;  // Those that lag come first, so that the others go on from there.
   std::vector<std::string> failures;
   std::vector<Shown> shown;
+  bool blames_clock = false;
 
   const std::vector<std::string>& hosts() const { return client.pins().renew_from; }
   std::size_t needed() const { return hosts().size() / 2 + 1; }
@@ -212,7 +226,7 @@ void conclude(Poll& poll) {
   try {
     poll.client.renew(reached_by(poll.needed(), poll.shown), poll.now);
   } catch (const Error& cause) {
-    fail_to_renew(cause.what());
+    fail_to_renew(cause.what(), poll.blames_clock);
   }
   std::string vouchers;
   for (const Shown& each : poll.shown) {
@@ -227,7 +241,8 @@ void poll_on(const std::shared_ptr<Poll>& poll, std::size_t greeted) {
   const std::vector<std::string>& hosts = poll->hosts();
   if (hosts.size() - poll->failures.size() < poll->needed()) {
     fail_to_renew(
-        fmt::format("over half of its {} pinned hosts must answer; {}", hosts.size(), fmt::join(poll->failures, "; ")));
+        fmt::format("over half of its {} pinned hosts must answer; {}", hosts.size(), fmt::join(poll->failures, "; ")),
+        poll->blames_clock);
   }
   if (greeted < hosts.size()) {
     const auto greet = [poll, host = hosts[greeted]](const Source& source) {
@@ -248,6 +263,7 @@ void poll_on(const std::shared_ptr<Poll>& poll, std::size_t greeted) {
   const Url host = poll->alive.extract(poll->alive.begin()).mapped();
   ask_for_checkpoint(poll->errands, host, poll->client.checkpoint(), poll->shown, poll->now, Need::kMostNodes,
                      [poll, greeted](Shown answer) {
+                       poll->blames_clock = poll->blames_clock || answer.blames_clock;
                        answer.failure.empty() ? poll->shown.push_back(std::move(answer))
                                               : poll->failures.push_back(answer.failure);
                        poll_on(poll, greeted);

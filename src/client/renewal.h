@@ -14,7 +14,8 @@ struct Tenure {
 // Where one node's handovers lead.
 struct Shown {
   Url node;
-  std::string failure;  // If it is not empty, the rest means nothing.
+  std::string failure;        // If it is not empty, only the next means anything.
+  bool blames_clock = false;  // Its latest seal is from after the time here.
   Checkpoint current;
   Epoch latest;                        // Whose seal dates that one.
   std::optional<Checkpoint> outgoing;  // The earliest before it that clients may still need.

@@ -95,6 +95,7 @@ class PinnedHostsTest : public ::testing::Test {
       client::renew_by_pins(errands, client, now, [](const std::string& /*vouchers*/) {});
       errands.finish();
     } catch (const client::Failure& failure) {
+      cause = failure.cause;
       return failure.what();
     }
     mirrors = client.checkpoint().mirrors.size();
@@ -118,6 +119,7 @@ class PinnedHostsTest : public ::testing::Test {
   WallTime now = chain.network->genesis.first_close + 72h;
   Milliseconds taken{};
   std::size_t mirrors = 0;
+  std::optional<client::Cause> cause;
 };
 
 TEST_F(PinnedHostsTest, TheLatestCommitteeThatOverHalfHaveReachedIsTaken) {
@@ -148,6 +150,42 @@ TEST_F(PinnedHostsTest, OneOnTheOldSideOfARestartStopsNothing) {
       expect_in_any_order({latest_of(log), Host{}, host}, "from 4");
     }
   }
+}
+
+TEST_F(PinnedHostsTest, OneThatHoldsTheOrphanOfARestartsFirstAttemptStopsNothing) {
+  for (Chain* log : {&chain, &other}) {
+    close(*log, 5);
+    log->restart();
+  }
+  close(other, 1);
+  const Epoch first = chain.restart().restart.record.first_epoch();
+  close(chain, 2);
+  now += std::chrono::days{17};
+  expect_in_any_order({latest_of(chain), latest_of(chain), latest_of(other)}, fmt::format("from {}", first.value));
+  close(other, 1);
+  expect_in_any_order({latest_of(chain), latest_of(chain), latest_of(other)}, HasSubstr("different committees"));
+}
+
+TEST_F(PinnedHostsTest, NorDoesARestartFromAForgedBasePassThatOneOver) {
+  close(chain, 5);
+  chain.restart();
+  close(chain, 1);
+  close(other, 4);
+  forge(other, 1);
+  other.restart();
+  other.restart();
+  close(other, 2);
+  now += std::chrono::days{17};
+  expect_in_any_order({latest_of(other), latest_of(other), latest_of(chain)}, HasSubstr("different committees"));
+}
+
+TEST_F(PinnedHostsTest, ASlowClockIsNamedAsTheCause) {
+  const Host sound = after(8);
+  now = chain.network->genesis.first_close + 5h;
+  expect_in_any_order({sound, sound, {}}, HasSubstr("clock"));
+  EXPECT_EQ(cause, client::Cause::kWrongClock);
+  outcome({{}, {}, {}});
+  EXPECT_EQ(cause, client::Cause::kCheckpointTooOld);
 }
 
 TEST_F(PinnedHostsTest, TheCommitteeBeforeAnOrphansComesWithTodaysMirrors) {
@@ -220,6 +258,31 @@ TEST_F(PinnedHostsTest, NobodyWaitsForOneThatHasLostItsPeers) {
   const Host sound = after(8);
   EXPECT_EQ(outcome({sound, {}, {.mirror = sound.mirror, .has_caught_up = false}}), "from 6");
   EXPECT_LT(taken, 5s);
+}
+
+// Its transport has room for three files, in place of the years of handovers that fill a real one.
+TEST_F(PinnedHostsTest, MoreHandoversThanARefreshHasRoomForAreFollowed) {
+  constexpr std::uint32_t kEpochsAPage = 2 * kHandoversAPage;
+  constexpr std::uint32_t kLast = 4 * kEpochsAPage + 9;
+  chain = Chain(small_genesis(8, 4));
+  close(chain, kLast + 1);
+  std::size_t bundle_bytes = 0;
+  std::size_t page_bytes = 0;
+  client::BlockingTransport transport([&](const std::string& /*host*/, const std::string& path) {
+    if (transport.room.kept_bytes.at(0) > bundle_bytes + page_bytes * 3 / 2) throw Error("{}", client::kOutOfRoom);
+    const bool is_bundle = path.ends_with("/bundle");
+    const std::uint32_t first = is_bundle ? 0 : std::stoul(path.substr(path.rfind('=') + 1));
+    Bytes file = is_bundle ? encode(client::Bundle::load(chain.archive, {kLast}).value())
+                           : encode(load_handovers(chain.network->genesis, chain.archive, {first},
+                                                   {std::min(kLast - 1, first + kEpochsAPage)}));
+    (is_bundle ? bundle_bytes : page_bytes) = file.size();
+    return file;
+  });
+  client::Errands errands(transport);
+  client::ask_for_checkpoint(errands, "old", client::Checkpoint::of(*chain.network), {},
+                             chain.network->genesis.first_close + 1h * kLast, client::Need::kMostNodes,
+                             [](const client::Shown& shown) { EXPECT_EQ(shown.failure, ""); });
+  errands.finish();
 }
 
 TEST(PinnedHosts, AStaticOneSendsEachPageOnce) {

@@ -101,6 +101,20 @@ TEST(ClientRestart, IsToldOnceAndTheOldSideCannotRollItBack) {
   EXPECT_THAT(notices, ::testing::ElementsAre(HasSubstr("already held")));
 }
 
+TEST(ClientRestart, IsKeptInAStateThatALaterCheckpointsClientShares) {
+  Log log(6);
+  Client holds_orphan = log.orphan();
+  log.restart();
+  const Client crossed = log.client();
+  while (log.last() < crossed.checkpoint().term_start + 60) log.chain.close();
+  Client newcomer(crossed.checkpoint());
+  newcomer.refresh(log.mirror(), log.now());
+  newcomer.resume(log.client(), log.now());
+  EXPECT_EQ(newcomer.restarted_at(), crossed.restarted_at());
+  holds_orphan.resume(Client::open(newcomer.saved()), log.now());
+  EXPECT_EQ(holds_orphan.verdict(log.now()).epoch, log.last());
+}
+
 TEST(ClientRestart, TwoInARowAreFollowed) {
   Log log(5);
   Client client = log.client();
