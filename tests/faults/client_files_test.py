@@ -67,6 +67,14 @@ class ClientFilesTest(MirrorsTest):
         self.assertIsNone(self.shown("--from", self.honest))
         self.assertEqual([days for days, path in others.items() if path.exists()], [2])
 
+    def test_a_young_state_that_was_saved_under_a_slow_clock_stays(self):
+        self.shown("--from", self.honest)
+        other = self.default_state().with_stem("0" * 32)
+        other.write_bytes(self.default_state().read_bytes())
+        os.utime(other, (0, 0))
+        self.shown("--from", self.honest)
+        self.assertTrue(other.exists())
+
     def test_a_verdict_that_expires_during_a_sleep_is_not_printed(self):
         self.assertIsNone(self.shown("--from", self.mirror(self.last, lambda _: self.set_clock(DAY_S))))
 

@@ -51,13 +51,23 @@ std::vector<fs::path> default_states_beside(const fs::path& state) {
   return others;
 }
 
-// By a time that a committee has signed too, since a clock that is fast would take other apps' states for old.
+bool may_hold_young_committee(const fs::path& state, WallTime now) try {
+  return !Client::open(bytes_of(read_file(state))).checkpoint().is_too_old(now);
+} catch (const Invalid&) {
+  return false;
+} catch (const Error&) {
+  return true;
+}
+
+// By times that committees have signed too. A clock that is fast would take other apps' states for old, and one that
+// was slow has made them look so.
 void remove_expired_states(const fs::path& beside, WallTime sealed_at) {
   const auto now = fs::file_time_type::clock::now();
   const auto oldest = std::min<fs::file_time_type>(now, std::chrono::file_clock::from_sys(sealed_at)) - kLongestTrust;
   std::error_code failure;
   for (const fs::path& file : default_states_beside(beside)) {
-    if (fs::last_write_time(file, failure) < oldest && !failure) fs::remove(file, failure);
+    const bool looks_old = fs::last_write_time(file, failure) < oldest && !failure;
+    if (looks_old && !may_hold_young_committee(file, sealed_at)) fs::remove(file, failure);
   }
 }
 
