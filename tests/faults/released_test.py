@@ -6,6 +6,7 @@ import json
 import os
 import re
 import shutil
+import sqlite3
 import struct
 import subprocess
 import tempfile
@@ -18,6 +19,7 @@ from known_bugs import promise
 from network import PROGRAM, PROGRAMS, ROOT, TRUST_FOUNDERS, NetworkTest, attempt, need, run, until
 
 UPGRADE_STEP = "Run release 0.4.0 until `status` shows version 4"
+BLOCKS, OPENINGS = 5, 6  # As in src/log/archive.h.
 BRIDGE = Path(os.environ.get("BRIDGE_PROGRAMS", "")).resolve() / "driftway-audit"
 needs_the_release = unittest.skipUnless("BRIDGE_PROGRAMS" in os.environ, "it needs a build of release 0.4.0")
 
@@ -180,6 +182,15 @@ class Rule5Test(Released):
     def test_every_epoch_of_version_5_recomputes_to_what_the_release_gave(self):
         self.assertTrue(self.skipped)
         self.assertIn("verified", self.check_every_epoch())
+
+    def test_a_replay_says_whether_it_began_at_the_genesis(self):
+        data = self.homes[1] / "data"
+        command = [PROGRAM, "recompute", "--genesis", self.genesis, "--data", data, "--format", "summary"]
+        self.assertIn("every epoch since the genesis", attempt(*command).stderr)
+        for kind, epoch in ((BLOCKS, 1), (OPENINGS, 2)):
+            with contextlib.closing(sqlite3.connect(data / "log.sqlite")) as store, store:
+                store.execute("DELETE FROM entries WHERE kind = ? AND epoch = ?", (kind, epoch))
+            self.assertRegex(attempt(*command).stderr, f"replayed only from epoch {epoch + 1} on.*\n$")
 
     def test_a_network_of_version_5_goes_on_with_its_clients_and_takes_in_a_new_node(self):
         for home in self.homes:

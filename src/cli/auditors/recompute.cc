@@ -55,6 +55,28 @@ Source open_source(const LogOptions& options, const std::shared_ptr<const Networ
 
 void show_progress(const Outcome& outcome) { show_epoch(outcome.statement.epoch); }
 
+// Even an archive's folder may lack epochs, and the user must not take a part of the log for all of it.
+Outcome recompute_telling_extent(const std::shared_ptr<const Network>& network, const Source& source) {
+  const Gaps gaps = Gaps::of(*source.archive);
+  Epoch first;
+  std::optional<Epoch> last;
+  Outcome outcome = recompute(network, *source.archive, source.epoch, [&](const Outcome& each) {
+    show_progress(each);
+    const Epoch epoch = each.statement.epoch;
+    if (epoch != Epoch{0} && gaps.before(epoch) != last) first = epoch;
+    last = epoch;
+  });
+  if (first == Epoch{0}) {
+    tell("every epoch since the genesis was replayed");
+  } else {
+    tell(
+        "the log was replayed only from epoch {} on, since this copy lacks earlier ones. What those established rests "
+        "on the seal",
+        first.value);
+  }
+  return outcome;
+}
+
 std::shared_ptr<const Network> network_to_check(const LogOptions& options) {
   if (format1::is_genesis(bytes_of(read_file(options.genesis)))) throw NeedsThePast();
   std::shared_ptr<const Network> network = read_genesis_file(options.genesis);
@@ -103,7 +125,7 @@ void run_recompute(const LogOptions& options) {
   Source source;
   if (options.file.empty()) {
     source = open_source(options, network);
-    outcome = recompute(network, *source.archive, source.epoch, show_progress);
+    outcome = recompute_telling_extent(network, source);
   } else {
     check_file(options, network->id, [&](ByteView file) { outcome = recompute(network, decode<EpochExport>(file)); });
   }
