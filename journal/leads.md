@@ -18,17 +18,9 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 ## Clients
 
 - A restart costs each client about 1.8 MB, in place of 11 KB. That is more than the recommended mirrors' caps.
-- After a restart of two attempts, a pinned host that serves the first one's empty epoch may stop a renewal.
-- In a renewal a slow clock gives `CHECKPOINT_TOO_OLD`.
 - `a.co.uk` and `b.co.uk` count as one domain. Nothing checks CORS at a key's URL. Behind nginx all clients share one ration.
 - A throttled tab may never find a silent source overdue. Browsers tell mirrors their `User-Agent` and the app's `Origin`.
 - A controller that keeps resetting Tor's exclusions beside a running follower got 6 streams of 283 out of the list.
-- Node's guard against stacked codings matches the URL's path, so a gateway's encoded URL escapes it. Only Node 20 was tried.
-
-## Tools
-
-- `recompute --data` replays only the last unbroken run of epochs, and says so only in its progress.
-- `watch` tells of a partial loss after over three hours if an incomplete epoch follows it.
 
 ## The rule
 

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t kMessageIdDigits = 20;
 constexpr const char* kPassedOverField = "passed_over_since_ms";  // Release 0.4.0 did not save it.
+constexpr std::chrono::minutes kLongestWaitForSuccessor{5};
 constexpr Milliseconds kPassedOverForLong = std::chrono::days{1};
 
 const Finding* finding_in(const Verdict& verdict, const std::string& name) {
@@ -170,6 +171,10 @@ std::string Watcher::newest_in_words() const {
 
 bool Watcher::has_gone_stale(WallTime now) const {
   return !memory_.lacks_verdict && now >= WallTime{Milliseconds{memory_.fresh_until_ms}};
+}
+
+void Watcher::check_successor(WallTime due, WallTime now) {
+  if (now - kLongestWaitForSuccessor >= due) post_changes(std::exchange(memory_.waiting, {}), now);
 }
 
 // By a clock that is behind, the last verdict would stay fresh for as long as every later one is refused.

@@ -60,6 +60,8 @@ class Watcher {
   void see_passed_over(const std::set<std::string>& ids, WallTime now);
   // Before `see`, if some verdicts since the last one cannot be had. A relay's unbroken run shows a loss in those.
   void infer_changes_before(const Verdict& verdict, WallTime now);
+  // After `see`. No change waits for a verdict that is well overdue, as an incomplete epoch's is.
+  void check_successor(WallTime due, WallTime now);
   // To follow each try for a verdict, whatever came of it. `cause` is why there is none, if so.
   void check_freshness(client::Cause cause, WallTime now);
   bool has_gone_stale(WallTime now) const;  // And that has yet to be told.

@@ -129,6 +129,18 @@ TEST_F(WatcherTest, OneRelayWaitsOneVerdictAndEvenABriefLossIsTold) {
   EXPECT_THAT(told(), ElementsAre("1 relay of b lost verification (not-enrolled)"));
 }
 
+TEST_F(WatcherTest, NoChangeWaitsOutAnIncompleteEpoch) {
+  see(1, well);
+  see(2, {kOffline, kSupported, kSupported, kSupported});
+  const WallTime due{3 * kHour};
+  watcher.check_successor(due, due + std::chrono::minutes{2});
+  EXPECT_THAT(told(), IsEmpty());
+  watcher.check_successor(due, due + std::chrono::minutes{6});
+  EXPECT_THAT(told(), ElementsAre("1 relay of a lost verification (offline)"));
+  see(4, {kOffline, kSupported, kSupported, kSupported});
+  EXPECT_THAT(told(), IsEmpty());
+}
+
 TEST_F(WatcherTest, AnIdThatIsNotVerifiedWhenFirstWatchedIsToldAtOnce) {
   see(1, well);
   settings.relays["a1 "] = "a";

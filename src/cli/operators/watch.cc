@@ -211,6 +211,7 @@ class WatchRun {
     const WallTime late = snapshot.successor_due + (snapshot.successor_due - snapshot.statement.closed_at) * 3 / 2;
     see_those_before(snapshot, now);
     watcher_.see(verdict, std::min(late, snapshot.statement.valid_until), now);
+    watcher_.check_successor(snapshot.successor_due, now);
     if (std::exchange(shown_, verdict.epoch) == verdict.epoch) return;
     watcher_.see_passed_over(passed_over_in(verdict), now);
     if (metrics_) metrics_->show(verdict);
