@@ -9,7 +9,8 @@
 
 namespace driftway::rule6 {
 
-// Each relay keeps all its standing. stranded.h gives back what the switch to version 5 took.
+// Each relay keeps all its standing but an earlier proof, whose age version 5 does not know.
+// stranded.h gives back what the switch to version 5 took.
 std::vector<Subject> inherited(std::span<const rule5::Subject> roster);
 
 }  // namespace driftway::rule6

@@ -23,6 +23,19 @@ TEST(Proof, AgesThroughEpochsThatWereSkipped) {
   }
 }
 
+TEST(Proof, OfUnknownAgeDoesNotOutlastTheSwitch) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(30, kNewYork);
+  rule5::Standing proved = rule5::Standing::of_founder(kNewYork.position);
+  proved.record.proof_left = proved.repute.proof_left = 6;
+  proved.repute.proved_on = kIpv4;
+  for (Subject& subject : toy.subjects) subject = inherited({{{kNewYork, kIpv4, proved}}}).front();
+  toy.relays[0].delay = Milliseconds{20};
+  toy.play();
+  EXPECT_FALSE(toy.is_verified(0));
+  EXPECT_TRUE(toy.is_verified(1));
+}
+
 TEST(Completeness, TakesTwoFifthsOfThePartnersAsked) {
   for (const auto& [unasked_percent, is_complete] : {std::pair{50U, true}, {71U, false}}) {
     Toy toy(*hostile_weights().front());
