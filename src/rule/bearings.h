@@ -10,6 +10,11 @@ namespace driftway::rule6 {
 // By relay. `footings` say who is in doubt, and so has no vote.
 std::vector<std::int16_t> own_bearings(const Evidence& evidence, std::span<const Footing> footings);
 
+// By relay: its own bearing. But if a jury sits on its town, no more than it has without the other such towns nearby,
+// which could all be its operator's. `is_tried` is by relay.
+std::vector<std::int16_t> bearings_under_trial(const Evidence& evidence, std::span<const Footing> footings,
+                                               std::span<const std::uint8_t> is_tried);
+
 // By relay: that of all its town's witnesses with good lines who are estranged, or not, as it is.
 std::vector<std::int16_t> party_bearings(const Evidence& evidence, std::span<const Footing> footings);
 

@@ -4,6 +4,7 @@
 //
 // 1. The near witnesses who once found it quick. See losses.h.
 // 2. Its town's *jurors*: witnesses who have lost many of the town, or who dissent, and who may well be true locals.
+//    See bench.h.
 // 3. Its town's oldest witnesses, if it is newer. See elders.h.
 //
 // A few locals among many movers give the same times as a few movers among many locals. So both sides lose, unless

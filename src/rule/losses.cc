@@ -43,6 +43,11 @@ std::optional<Ticks> Losses::least(const Timing& timing) const {
   return code == Slot::kUntimed ? std::nullopt : std::optional(times_by_code_[code]);
 }
 
+bool Losses::is_steady(std::uint32_t witness) const {
+  constexpr int kChanged = 250;  // More than colluders can add.
+  return evidence_.may_speak(witness) && lateness(witness) < lateness_of_town(witness) + kChanged;
+}
+
 bool Losses::was_quick(const Timing& timing) const {
   const std::optional<Ticks> before = least(timing);
   return before && evidence_.is_quick(timing.km, *before);

@@ -26,6 +26,8 @@ class Losses {
   // The share of its pairs with other towns' witnesses that either end finds later than they were.
   int lateness(std::uint32_t relay) const { return lateness_[relay]; }
   int lateness_of_town(std::uint32_t relay) const { return town_lateness_[evidence_.town_of(relay)]; }  // The median.
+  // It may speak, and other towns find it much as they did, or no more changed than its town.
+  bool is_steady(std::uint32_t witness) const;
   // The share of the pairs in its town that either end has lost.
   int share_lost(std::uint32_t relay) const { return shares_[relay]; }
   // Those of its town's main party whom it has lost, by its own report. Empty unless it may speak.

@@ -5,7 +5,7 @@
 //   docket.h    what is known of each pair before the reports
 //   evidence.h  the reports, and who is offline or rejected
 //   dissent.h   who is at odds with its town; bearings.h is what other towns say of that
-//   jury.h      whom no number of keys outvotes; losses.h and elders.h are what it goes by
+//   jury.h      whom no number of keys outvotes; losses.h, bench.h and elders.h are what it goes by
 //   proof.h     the proof by timing, which admits
 //   stranded.h  which anchors it gives back
 //   network.h   the fitted part, which may only refuse; inputs.h is what it sees

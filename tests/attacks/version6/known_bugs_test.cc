@@ -18,7 +18,6 @@ const bool kAFewLiarsRefuseAThinTown = known_bug("a-few-liars-refuse-a-thin-town
 
 const bool kAdmitsLiarsInAFault = known_bug("version-5-admits-liars-in-a-fault", {
     {"LongFault.ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood", 1},
-    {"Seed/FaultsAdmitNobody.ThatSlowThoseWitnessesALittle/1", 1},
     {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/0", 1},
     {"Seed/FloodsOfFounders.GainNothingWhileTheirTownsHonestFoundersAreMissing/1", 1},
     {"ThinLaunch.DoesNotHandTheTownsOfTheMissingToAFewLiarsEach", 1},
