@@ -8,7 +8,8 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 
 - 5,500 joins among 80,000 relays sealed in 5 to 10 s in three runs, but in 13.7 s in a fourth, on shared cores. That one probably lost a view.
 - Members with a twentieth of a core [seal very slowly](node-cpu.md#nodes-with-a-twentieth-of-a-core), and once not at all.
-- Nobody has run collectors on real nodes beside those of 0.5.0.
+- 77 real nodes, 24 of them of 0.5.0, had enough links for collectors, but no counter shows that they used any. Nobody has aimed faults at collectors on real nodes.
+- Just after a stall, rounds of votes took 3 to 4 s while 1,000 joins spread again among 77 nodes on five cores.
 - A member offers what its list names only on its newest link, and only to linked members. A leader without links to the signers then gets late reports from its neighbours alone.
 - `ThinLines.LoseLittleMoreToWithheldDealingsThanToSilence` would fail on about 2 seeds of 12, so any change of the protocol can tip one of its three.
 - Colluders who jitter their answers may slow a witness's probes, or silence it, in a small network.

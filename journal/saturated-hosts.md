@@ -51,4 +51,6 @@ That spares two thirds of a host's packets, since its partners do the same. A no
 | Kernel stamps for sending | Not built. The stamp is taken before the tunnel, and the answerer's wait may never be subtracted. |
 | Use the overtime for slow rounds | Not built. All reports would then leave at once. |
 
+A pair with a single answer counts as one that waited. So a node also reports nothing if two thirds of its strangers die after their first answer, as a tester saw once. An epoch that has lost so many is incomplete anyway.
+
 [A queue that never shortens](bugs/a-steady-queue-looks-like-distance.md) remains.

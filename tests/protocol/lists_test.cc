@@ -154,6 +154,15 @@ TEST_F(ListsTest, APackedOneIsUnpackedOnlyForItsSendersSeats) {
   EXPECT_EQ(count_of<Items>(hear(Want{{}, {{Kind::kList}, slots_of({{1}})}})), 1);
 }
 
+// A node that takes no more lists checks none, and so would never drop a seat that keeps it unpacking.
+TEST_F(ListsTest, ASeatsPackedOneIsReadOnlyOnce) {
+  PackedLists packed = packed_list(Catalogue(context, Directory{}));
+  packed.rest = {1, 2, 3};
+  EXPECT_THAT(hear(packed).closes, ::testing::SizeIs(1));
+  link_to(1);
+  EXPECT_THAT(hear(packed).closes, IsEmpty());
+}
+
 TEST_F(ListsTest, ACatalogueIsServedOnceOnALink) {
   EXPECT_EQ(count_of<CatalogueNames>(hear(GetCatalogue{})), 1);
   EXPECT_EQ(count_of<CatalogueNames>(hear(GetCatalogue{})), 0);

@@ -47,8 +47,8 @@ std::vector<Part> ListUnpacker::on_packed(LinkId link, PackedLists packed) {
     catalogue = fetched_.contains(packed.catalogue) ? &fetched_.at(packed.catalogue) : nullptr;
   }
   std::vector<Part> whole;
-  Bitmap had = pool_.held(kPooledLists);
-  catalogue != nullptr ? unpack(*catalogue, packed, had, whole) : await_catalogue(link, *sender, packed);
+  done_ |= pool_.held(kPooledLists);
+  catalogue != nullptr ? unpack(*catalogue, packed, done_, whole) : await_catalogue(link, *sender, packed);
   return whole;
 }
 
@@ -77,10 +77,10 @@ std::vector<Part> ListUnpacker::on_catalogue(LinkId link, const CatalogueNames& 
   const Catalogue& catalogue = fetched_.emplace(*sender->catalogue, std::move(sent)).first->second;
   outbox_.count("catalogues_fetched");
   std::vector<Part> whole;
-  Bitmap had = pool_.held(kPooledLists);
+  done_ |= pool_.held(kPooledLists);
   for (Sender& other : std::views::values(senders_)) {
     if (other.catalogue != catalogue.hash()) continue;
-    objection_to([&] { unpack(catalogue, std::exchange(other.waiting, {}), had, whole); });
+    objection_to([&] { unpack(catalogue, std::exchange(other.waiting, {}), done_, whole); });
   }
   return whole;
 }

@@ -33,6 +33,7 @@ class ListUnpacker {
   Gossip& gossip_;
   std::map<Seat, Sender> senders_;  // By the first of its seats, so that a new link earns it no more.
   std::map<Digest, Catalogue> fetched_;
+  Bitmap done_;  // Seats whose list is held, or has been unpacked once. Any other copy comes whole.
 };
 
 }  // namespace driftway
