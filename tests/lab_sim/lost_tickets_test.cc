@@ -235,7 +235,8 @@ TEST(LostDisks, OfThreeSeatsOfSevenStopTheLogOnlyUntilTheirOperatorsVouch) {
 
 // The backups are of the open epoch, so their stores get the word without having run, or drawn.
 TEST(LostDisks, ThatHadRenewedTheirTicketsLeaveTheSeatsToTheirHeirs) {
-  Scene scene(seven_nodes());
+ for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+  Scene scene(seven_nodes(), {}, seed);
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{5});
   const std::array backups{scene.node(0).disk, scene.node(1).disk, scene.node(2).disk};
@@ -247,6 +248,7 @@ TEST(LostDisks, ThatHadRenewedTheirTicketsLeaveTheSeatsToTheirHeirs) {
     scene.faults.vouch_for_the_loss(scene.node(host));
   }
   expect_the_log_to_go_on(scene);
+}
 }
 
 // The new disks hold this epoch's tickets, and lack the last one's, by which the gate counts.
