@@ -92,7 +92,9 @@ class Guides(NetworkTest):
 
         # `doctor` fails until the relay is listed.
         swaps = here | place | {"$audit doctor": "$audit doctor || true"}
-        printed = self.shell(script("operating.md", without=r"^tar|^docker|--recover|^\$audit status", swaps=swaps))
+        printed = self.shell(
+            script("operating.md", without=r"^tar|^docker|--recover|--lost-before|^\$audit status", swaps=swaps)
+        )
         self.assertIn('ok    genesis: network "trial"', printed)
         (row,) = re.findall(r"(?m)^myrelay,.*\n", printed)
         for directory in Path().glob("**/directory.csv"):

@@ -235,20 +235,20 @@ TEST(LostDisks, OfThreeSeatsOfSevenStopTheLogOnlyUntilTheirOperatorsVouch) {
 
 // The backups are of the open epoch, so their stores get the word without having run, or drawn.
 TEST(LostDisks, ThatHadRenewedTheirTicketsLeaveTheSeatsToTheirHeirs) {
- for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-  Scene scene(seven_nodes(), {}, seed);
-  scene.run_epochs(2);
-  scene.simulation.run_for(Seconds{5});
-  const std::array backups{scene.node(0).disk, scene.node(1).disk, scene.node(2).disk};
-  scene.run_to_close(Seconds{-10});
-  for (const Host host : {0, 1, 2}) scene.node(host).lose_power();
-  scene.run_to_close(Seconds{60});
-  for (const Host host : {0, 1, 2}) {
-    scene.faults.lose_disk(scene.node(host), Loss::kRestored, backups.at(host));
-    scene.faults.vouch_for_the_loss(scene.node(host));
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Scene scene(seven_nodes(), {}, seed);
+    scene.run_epochs(2);
+    scene.simulation.run_for(Seconds{5});
+    const std::array backups{scene.node(0).disk, scene.node(1).disk, scene.node(2).disk};
+    scene.run_to_close(Seconds{-10});
+    for (const Host host : {0, 1, 2}) scene.node(host).lose_power();
+    scene.run_to_close(Seconds{60});
+    for (const Host host : {0, 1, 2}) {
+      scene.faults.lose_disk(scene.node(host), Loss::kRestored, backups.at(host));
+      scene.faults.vouch_for_the_loss(scene.node(host));
+    }
+    expect_the_log_to_go_on(scene);
   }
-  expect_the_log_to_go_on(scene);
-}
 }
 
 // The new disks hold this epoch's tickets, and lack the last one's, by which the gate counts.
