@@ -21,7 +21,7 @@ Bitmap named_by_more_than_f(const std::vector<Part>& lists, Bitmap List::* field
   return named;
 }
 
-// A store that was away cannot tell that report from another store's. Only nodes sign short ones.
+// A store that has skipped its epoch cannot tell that report from another store's. Only nodes sign short ones.
 std::optional<Epoch> last_report_if_a_senders(const ReferenceLog& reference, const PublicKey& key,
                                               const Machine& machine) {
   const Roster roster = machine.disk.load<State>(Table::kState, machine.head().epoch).value().roster;
@@ -175,9 +175,7 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
     }
     const Items& items = kept.emplace_back(std::get<Items>(std::move(record)));
     for (const Part& part : items.parts) epochs_[epoch].items_synced[honest.host].add(items.topic, part);
-    if (items.topic.kind == Kind::kReport && honest.started_at < reference_[epoch].closes_at()) {
-      last_attended_[honest.host] = epoch;
-    }
+    if (items.topic.kind == Kind::kReport) last_attended_[honest.host] = epoch;
   }
   note_tickets(honest, writes);
   for (const Items& items : kept) {
@@ -257,9 +255,11 @@ void Checker::check_keys(const Machine& machine) {
   const bool has_forgotten = std::ranges::any_of(machine.installation.settings.relays, [&](const HostedRelay& relay) {
     return amnesia_[relay.key.public_key()].has_forgotten;
   });
+  if (machine.head().skipped) have_skipped_.insert(machine.host);
   for (const PublicKey& key : std::exchange(free_keys_[machine.host], machine.head().hosted.value())) {
     demand(has_forgotten || !machine.holds_back(key) || has_no_ticket_for(key, machine) ||
-               last_report_if_a_senders(reference_, key, machine) > last_attended_[machine.host],
+               (have_skipped_.contains(machine.host) &&
+                last_report_if_a_senders(reference_, key, machine) > last_attended_[machine.host]),
            "Abstention: node {} has lost nothing, and yet believes that it has", machine.host);
   }
 }

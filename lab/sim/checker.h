@@ -87,7 +87,8 @@ class Checker {
   std::map<PublicKey, Amnesia> amnesia_;
   std::map<Host, std::vector<PublicKey>> free_keys_;
   std::map<Host, TicketsOfAHost> tickets_;
-  std::map<Host, Epoch> last_attended_;  // Of which it has synced a report, having run since before the close.
+  std::map<Host, Epoch> last_attended_;  // Of which it has synced a report.
+  std::set<Host> have_skipped_;
   std::set<Ticket> every_ticket_;
 };
 

@@ -33,7 +33,6 @@ void Machine::prepare(Origin origin) {
 void Machine::start() {
   if (is_up()) return;
   timeline_.note("node {} starts", host);
-  started_at = timeline_.now();
   protocol_ = make_protocol(installation.network, installation.settings, installation.directory, commits_.emplace(disk),
                             draw_digest(timeline_.dice), [this] { return draw_digest(timeline_.dice); });
   if (installation.colludes) protocol_ = surroundings_.corrupt(*this, std::move(protocol_));

@@ -78,7 +78,6 @@ class Machine {
   bool disk_is_full = false;
   std::optional<Trap> trap;
   Milliseconds clock_error{};
-  Time started_at{};
   Time steady_lag{};  // For which the steady clock has stood still.
   Time extra_judging_time{};
   Time extra_job_time{};
