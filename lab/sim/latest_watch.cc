@@ -62,15 +62,25 @@ void LatestWatch::check(const Machine& machine, Epoch open) {
   ++timeline_.counts["check: looks at nodes that are behind"];
   if (!view.caught_up) return;
 
+  // A proof outlasts the epoch that it was for, by the rest of its minute.
+  const auto had_a_proof = [&](const auto& had_open) {
+    return had_open.second >= since && had_open.first <= open && could_have_proved(had_open.first, since);
+  };
+  demand(std::ranges::any_of(seen_.at(machine.host).open_at, had_a_proof),
+         "Latest: node {} says that it is caught up, {} ms after epoch {} was sealed without it", machine.host,
+         (now - record.sealed_at).count(), open.value);
+}
+
+// A quorum had decided the epoch by then, so it takes more liars or rolled-back disks than 15% of the relays.
+bool LatestWatch::could_have_proved(Epoch epoch, Time since) const {
+  const EpochRecord& record = reference_[epoch];
+  if (!record.statement || record.sealed_at >= since) return false;
   const Context& context = *record.context;
-  const auto vouched = [&](const PublicKey& key) { return could_have_vouched(key, open, since); };
-  // A quorum has decided the epoch, so it takes more liars or rolled-back disks than 15% of the relays to pass this.
+  const auto vouched = [&](const PublicKey& key) { return could_have_vouched(key, epoch, since); };
   const std::size_t undecided = context.keys.size() - context.thresholds.quorum();
   const std::size_t reckoned = std::min(context.thresholds.most_faulty(), context.state.roster.size() * 15 / 100);
   const auto vouchers = static_cast<std::size_t>(std::ranges::count_if(context.keys, vouched));
-  demand(vouchers > undecided + reckoned && 2 * vouchers >= context.keys.size(),
-         "Latest: node {} says that it is caught up, {} ms after epoch {} was sealed without it", machine.host,
-         (now - record.sealed_at).count(), open.value);
+  return vouchers > undecided + reckoned && 2 * vouchers >= context.keys.size();
 }
 
 bool LatestWatch::could_have_vouched(const PublicKey& key, Epoch epoch, Time since) const {

@@ -18,6 +18,7 @@ class LatestWatch {
 
   void look();  // Throws Violation.
   void check(const Machine& machine, Epoch open);
+  bool could_have_proved(Epoch epoch, Time since) const;
   bool could_have_vouched(const PublicKey& key, Epoch epoch, Time since) const;
 
   Timeline& timeline_;
