@@ -433,4 +433,72 @@ A model that wrote none of the changes read them all. Those not named here only 
 | In the tests of a lost quarter, a survivor whose six partners are all dead must be unverified. One came to be so. | A second reader found that slightly looser, with cause. At its request at most one may be. |
 | `a_closed_exit_hop…` has even bandwidths, and waits on one Tor. It had failed in 4 networks of 11. | Stricter, by the second reader |
 | `test_a_run_may_be_killed_at_any_write` copies a dangling link as a link. The memory's test expects the new estimate. | As strict |
-| `Cluster.KeepsItsPromisesThroughKills` took any process with a node's id for that node, and failed once while ids wrapped twice a minute. It now reads the command line. | Not read by another. The test also shows that the check finds a node that runs. |
+| `Cluster.KeepsItsPromisesThroughKills` took any process with a node's id for that node, and failed once while ids wrapped twice a minute. It now reads the command line. | As strict, by a later reader. The test also shows that the check finds a node that runs. |
+
+## Taking back what was eased
+
+A model that wrote none of the product went through all that had been eased since release 0.4.0, and ran the strict form of each where there was one. Nobody else has checked its own changes.
+
+### Restored, or replaced by as strict a check
+
+| What was eased | Now | Result |
+|---|---|---|
+| The simulator's gate took the excused from the product. | It works them out by itself. It still takes the regulars from the sealed state. | 200 seeds and 120 restarts pass. |
+| It let any node send an endorsement without its floor, once somebody had sent that one. | Only a node that was itself sent it may. | The same |
+| It took no late list for attendance, and so excused a node that gave up a sound ticket. | That hid [a bug](bugs/posted-reports-pause-the-log-after-an-outage.md), which is mended for nodes that do not skip. The excuse is gone, and the older one now covers only a node that has skipped. | Its seed, 100588, passes. |
+| The outside check skipped any side with half of the relays after a block with under 70%. | It works out the excused from the blocks, and skips only a side that has 60% with them. | `restart-returns` passes, and catches its 12 planted faults. |
+| It let a verdict go back from any skipped epoch. | Only from one that a quorum is proved to have decided. A store that serves nothing has the same bound. | The same |
+| `back-and-forth` had one storm during a catch-up, for two. | It has both, and the wider one too. | Left to the last check |
+| `liars-upgrade` no longer held new rules against the run's own start. | It does, and against a launch too. It now plays the switch from 5 to 6. Version 5's six points are [an open bug](bugs/version-5-refuses-honest-towns.md). | It passes. |
+| No run had a handover beside colluders in f seats. | `third-control` has terms of three epochs again. | It passes. |
+| `ThinLines.LoseLittleMore…` had no bound of 41 s, and played only version 4. | It has the bound, on three seeds and on versions 4 and 6. | 23 to 32 s |
+| A clock that was set back could cost a mirror four hours, for three. | Three | It passes. |
+| Refusals could take an eighth of a day's share. | The further hour is kept for large answers. A new test takes one, and then demands the twelfth. | It passes. |
+| The late report came 10 s before the close, for 6. | At 6 s no forecast begins, since the block's judging would wait for it, so the old test fails. A new one demands at each second from 10 to 2 that the report is saved, at the cost of exactly one judging. | It passes. |
+| `exits_stay_closed_after_a_stop` watched for 15 s. | 300 s, on all three Tors. It starts first, and ends before the other tests that keep real time. | It passes, in 338 s. |
+| The manual's "Saved" lacked "or restart", and its opening no longer said that no fault admits a liar. | Both are back, as "Accurate" is. | The known issues say where they break. |
+
+### Still eased, for an open bug
+
+Each has an expected failure and a line in the known issues.
+
+| What is eased | The strict form | The bug |
+|---|---|---|
+| The simulator takes a loss of over 40% of the tickets for a pause. `spare_nodes` leaves 60%, and six disks of ten are emptied only on version 4. The promises assume D. | One seed of 200 fails. The sweep counts such seeds, and now demands that the operator's word ends the stall where it is true. Real nodes lose six disks of ten on version 6 with that word. | [Lost disks stop the log](bugs/lost-disks-without-seats-stop-the-log.md). |
+| Two assertions on the switch from version 4 | They are the expected failures. | [Going back late](bugs/going-back-late-seats-the-dead.md) |
+| The preview's floor is 102 of 120, for 106. | It gives 103. The expected failure asks for 108. | [Previews miss](bugs/previews-miss-in-wild-worlds.md). |
+
+### Left as they are
+
+| What was eased | Why the old form was wrong |
+|---|---|
+| `third` and `stalling` keep their first committee under faults. | A draw after an outage gives their 26% and 30% over f seats, which the promises exclude. |
+| The simulator lets a node without relays drop an old orphan. | It must hold that while it is recent, and its seal for good. The manual promises the block only of keepers. |
+| `rest` plays 13 clusters at once, for 18. | Each has the same faults and bounds. More at once only starves them, which no scenario means to test. |
+| `doctor` only warns of a stopped node's checkpoint that is ahead of the calendar. | A new node of a network that was restarted has the same files, and is sound. It still fails once the node runs. |
+| The tests of what a printed torrc lists are gone. | It lists nobody. One test demands that at each hop, and a real Tor must carry nothing by it. The followers' checks cover more hops than those did. |
+| A Tor that prefers IPv6 has its circuits checked, and not its links. | Its first directory may come from any router, as the manual says. Every circuit of more hops is checked. |
+| A consensus with no public address goes unchecked, with a note. | The old check took its keys from the file beside it, and so stopped no forger. `directory` refuses it for any public relay, and `fetch` takes only timed addresses. |
+| "Refused" allows `skipped`, and "No fork" an orphan. | [No node can tell](limits.md) that a committee out of reach has decided. Both checks demand that it is one epoch at most, and that its reports are kept. |
+
+### Read for others
+
+| Change | Judgement |
+|---|---|
+| `Cluster.KeepsItsPromisesThroughKills` reads a process's command line. | [As strict](bugs/a-node-is-mistaken-for-another-process.md) |
+| The guides' test ends its nodes first. | No check changed. [It could have hung](bugs/the-guides-nodes-outlive-their-folder.md), and that is mended. |
+| `ThatAnEarlierReleaseFiled…` erases without counting. | As strict. It still removes whatever a release would not have filed, which is now nothing. |
+| The outside check has version 6's clause on a complete epoch. | As strict. It is the manual's rule, and is held both ways. |
+| `Tickets.StayWithANodeThatStartsAfterTheClose…` demands the opposite of the test that it replaces. | Right: that one asserted the bug. `LeaveAnImageOfTheNodeNoVote` holds the other side. |
+| `a_closed_exit_hop…` visits its own onion under a follower with no list, and no longer after a stop. The test of the decoys went with them. | Looser by that visit, and stricter by the closed hop under a running follower and a stranger's visit. [The leaks](bugs/streams-leave-a-hop-that-has-no-list.md) were worse: a stream that waits harms nobody. |
+| `IndexFile.LosesOnlyTheVolume…` flips two values. | As strict. One flip is now mended, which a new test demands. |
+
+### A seed that the checker failed wrongly
+
+Seed 101102 broke "Latest", in release 0.5.0 too. A colluder with a sixth of the relays helped to prove an epoch open, which the checker allows beyond 15%. The node then entered a new term, with that proof still under a minute old, and the checker counted only the new committee.
+It now takes a proof for any epoch that the node had open in that time, by the same bar. So it still takes over 15% to pass. The planted bug `word-never-expires` is still caught.
+
+### Whether a released verdict can change unseen
+
+It could. We raised 49 constants of `frozen/locate` and `frozen/rule5` by a quarter, one at a time, and ran the vectors, `ReleasedRules` and `SealedBytes`. All 13 of the first were caught, but 18 of the second's 36 were not, among them every bar of the proof that we tried.
+So `tests/layout` now pins the source of every released rule. `frozen/rule5` differs from release 0.5.0's `src/rule` only in names and in what moved to `src/fitted`. That folder, `src/audit` and `src/geo` are still held by the digests alone.
