@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "frozen/rule5/inherit.h"
+#include "rule/heirs.h"
 #include "rule/inherit.h"
 #include "tests/rule/toy.h"
 #include "tests/support/known_bug.h"
@@ -86,7 +87,31 @@ TEST(Turnover, LeavesASmallTownVerifiedThoughNoFounderIsLeft) {
     toy.relays[founder].hosts = {kFrankfurt.position};
   }
   toy.play(12);
-  KNOWN_BUG("turnover-wears-the-verdict-down", toy.verified(Toy::Relays(first, first + 3)) == 3);
+  EXPECT_EQ(toy.verified(Toy::Relays(first, first + 3)), 3);
+}
+
+TEST(Turnover, GivesATownNoMoreHeirsThanItHadFounders) {
+  Toy toy(*hostile_weights().front());
+  toy.add_honest(100, kNewYork);
+  const auto founders = toy.add_honest(2, kDenver);
+  toy.play();
+  toy.add_honest(3, kDenver);
+  toy.play(4);
+  const auto chosen_in_the_west = [&] {
+    const Evidence evidence(toy.model, toy.subjects, toy.drawn, toy.reports);
+    return std::ranges::count(founders_and_heirs(evidence, Proof(evidence).next_records()) | std::views::drop(100), 1);
+  };
+  EXPECT_EQ(chosen_in_the_west(), 2);
+
+  // Two join at the town's edge, and a crowd beyond them then makes that another town.
+  const auto beside = [](int tenths) { return Claim{{'U', 'S'}, {static_cast<std::int16_t>(397 + tenths), -1050}}; };
+  toy.add_honest(2, beside(4));
+  toy.play(4);
+  toy.add_honest(6, beside(7));
+  for (const std::uint32_t founder : founders) toy.subjects[founder].standing.founder = false;
+  toy.play(4);
+  ASSERT_NE(toy.drawn.towns.town_of[105], toy.drawn.towns.town_of[100]);
+  EXPECT_EQ(chosen_in_the_west(), 2);
 }
 
 TEST(Turnover, LetsNoOldColluderDisownItsYoungTown) {
