@@ -49,6 +49,12 @@ bool is_lost(std::uint32_t receiver, const Event& event) {
          ((kind == Kind::kNotarizeVote || kind == Kind::kNullifyVote) && receiver < kNodes / 2);
 }
 
+bool brings_changes(const Event& event) {
+  const auto* received = std::get_if<Received>(&event);
+  const Message message = received == nullptr ? Message{} : decode<Message>(received->message);
+  return std::holds_alternative<Items>(message) && std::get<Items>(message).topic.kind == Kind::kChange;
+}
+
 // The wave's last relay signs another report for each node, so members must fetch the proposal's pieces.
 void double_a_report(const History& history, std::uint32_t receiver, Bytes& bytes) {
   auto message = decode<Message>(bytes);
@@ -146,6 +152,8 @@ class Recorder {
   void give(std::uint32_t relay, Event event) {
     Node& node = nodes_[relay];
     if (!node.host || is_lost(relay, event)) return;
+    if (relay == behind_the_wave_ && brings_changes(event) && !node.host->view().counters.contains("blocks_drafted"))
+      return;
     if (auto* received = std::get_if<Received>(&event)) double_a_report(history_, relay, received->message);
     const TimedEvent& timed = history_.lives[node.life].events.emplace_back(TimedEvent{now_, std::move(event)});
     for (const Effects& effects : node.host->step(timed)) {

@@ -53,6 +53,14 @@ TEST(Fuzz, ANodeRefusesAHeadThatContradictsItsStore) {
   }
 }
 
+TEST(Fuzz, TheHistoryHasALeaderThatFetchesCataloguesAndDueChanges) {
+  const Life& life = *std::ranges::find(History::get().lives, std::optional<std::size_t>(1), &Life::wave_directory);
+  Host host(History::get(), life);
+  for (const TimedEvent& event : life.events) host.step(event);
+  EXPECT_GT(host.view().counters["catalogues_fetched"], 0);
+  EXPECT_GT(host.view().counters["due_changes_fetched"], 0);
+}
+
 // Signatures are deterministic, so forging a genuine message must give it back.
 TEST(Fuzz, TheHistoryHasEveryKindOfMessageAndTheForgerSignsAsTheNodesDo) {
   std::set<std::size_t> messages;
