@@ -13,8 +13,6 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 - A member offers what its list names only on its newest link, and only to linked members. A leader without links to the signers then gets late reports from its neighbours alone.
 - `ThinLines.LoseLittleMoreToWithheldDealingsThanToSilence` would fail on about 2 seeds of 12, so any change of the protocol can tip one of its three.
 - Colluders who jitter their answers may slow a witness's probes, or silence it, in a small network.
-- `TimedClose` runs only after a day of uptime, which no real test has.
-- After every `fcntl` had failed for 4 s, a node twice answered nothing for 25 s.
 
 ## Clients
 

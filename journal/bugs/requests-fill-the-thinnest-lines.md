@@ -17,6 +17,14 @@ Status: open
   | After, with the default | 1% | Not run | Not run |
 
   Such a node serves a peer that is catching up at 120 KB a second while it probes, however wide its line really is.
+- **Tried, and not kept.** [A patch](../overlay/pausing-backlogs.patch) that needs no setting: in every other two seconds, the kernel all but stops each link that has a backlog. A full line makes every busy link such a one, and a peer that reads nothing slows only itself. These are the same trial's pings under 2 ms, at 2 Mbit/s with the default, in one run each.
+
+  | The flood | One guest | Eight guests | Eight that dial anew each second |
+  |---|---|---|---|
+  | As built | 0% | 0% | 0% |
+  | With the patch | 95% | 74% | 2% |
+
+  A new link has no backlog yet, so a flood need only redial. Pausing new links too would let one slow reader hold up everybody. The patch would also have to be off at the close, when honest links have backlogs.
 - **Left.** A line of under about 1.2 Mbit/s, since `http_mbit` is a whole number. And a thin line whose operator keeps the default: the rest and the gossip then take up to 1 Mbit/s, so one of under about 1.5 Mbit/s can be full throughout.
 - **Why no ration can protect such a line.** A probe crosses the line both ways, and a stranger's packet has crossed it before the node can refuse it. So whoever can send 1.5 Mbit/s fills the way in of such a line, even to a node that serves nothing.
   A smaller ration only raises the attacker's cost to that, or to the rate of the way in where that is the wider.

@@ -1,6 +1,6 @@
 """A real node behind a shaped line, a guest that keeps asking, and pings over that line.
 
-PYTHONPATH=tests/faults PROGRAMS=build LINE=2mbit HTTP_MBIT=1 \\
+PYTHONPATH=tests/faults PROGRAMS=build LINE=2mbit HTTP_MBIT=1 [GUESTS=1] [LINK_S=seconds] \\
     unshare --map-root-user --net --pid --mount-proc --kill-child /usr/bin/python3 journal/overlay/shaped_line.py
 """
 
@@ -23,12 +23,13 @@ def echo(server: socket.socket) -> None:
 
 
 def ask(address: str, greeting: bytes) -> None:
-    """Dials again whenever the node closes the link for its long queue."""
+    """Dials again whenever the node closes the link for its long queue, or the link is LINK_S old."""
     progress = frame(PROGRESS + struct.pack("<I", 1) + bytes(11))
     while True:
         with contextlib.suppress(OSError), socket.create_connection((address, PEER_PORT)) as link:
             link.sendall(frame(greeting) + progress)
-            while True:
+            ends = time.monotonic() + float(os.environ.get("LINK_S", "inf"))
+            while time.monotonic() < ends:
                 link.sendall(frame(GET_STATE + bytes(8)) + progress)
                 time.sleep(0.03)
                 with contextlib.suppress(BlockingIOError):
@@ -47,9 +48,11 @@ class ShapedLine(NetworkTest):
         node.start("--new")
         need(lambda: node.epoch() == 1, "epoch 1")
         time.sleep(10)
-        greeting = HELLO + b"\x02" + bytes.fromhex(node.status()["network"]) + os.urandom(40) + b"\x00"
         threading.Thread(target=echo, args=[server], daemon=True).start()
-        threading.Thread(target=ask, args=[node.addresses[0], greeting], daemon=True).start()
+        for _ in range(int(os.environ.get("GUESTS", "1"))):
+            greeting = HELLO + b"\x02" + bytes.fromhex(node.status()["network"]) + os.urandom(40) + b"\x00"
+            threading.Thread(target=ask, args=[node.addresses[0], greeting], daemon=True).start()
+            time.sleep(0.15)
         client = socket.socket(type=socket.SOCK_DGRAM)
         client.settimeout(1)
         began, times = time.monotonic(), []
