@@ -44,6 +44,27 @@ All nodes must agree within two minutes of a fault's end.
 
 A plain cap of 45 s was rejected by arithmetic. A host of 15% of 9,000 relays turns about 6,000 nodes away, and would greet 130 of them a second through every epoch.
 
+The other waits were then read at their hourly values too. None that is longer than two minutes lies on the way to agreement:
+
+| Wait | Hourly | Why it holds up no recovery |
+|---|---|---|
+| A new store's draw for an incoming seat, or in a stall | 62.5 s | It only frees keys for later epochs, and lets `status` name the pause. |
+| Go-betweens for unlinked members, and a second bare pledge | 60 s from the close | They run beside the wait for a dead link, and do not follow it. |
+| A far close is given up, or a leap of the clock doubted | 300 s, 60 s | The first applies only where no quorum can be heard, so the fault is not over. |
+| Asking again for old epochs in a stall | An hour | It repairs copies, and no vote waits for it. |
+| A stall is declared, and `.restart` files are read | 10 and 5 minutes | The guide promises those, and a restart's bound is two epochs. |
+| A view after a slow round | 100 s | This one can, and is [an open bug](bugs/a-pause-lengthens-views-after-a-quick-one.md). |
+
+`simulate --defaults` plays hourly epochs, terms of a day and 48 recent epochs. Seeds 4 to 40 of `--restarts` kept every promise, and in seeds 8 to 40 all nodes agreed within 15 s of healing.
+`faults.hourly` takes real nodes through a restart and the operator's word at those settings, in about 20 s each, by starting them with a later clock.
+
+## A hostile proposer in a small network
+
+Up to 300 regulars, the proposer picks just over half of them. So colluders of over a sixth, which is more than the 15% that the promises assume, can take a third of those seats. Two mends were argued, and neither is built.
+
+- **Seat 60%.** That is safe up to 20%. But every released client checks the number of seats, and the proposer would have to find every last survivor.
+- **Let a living relay refuse a record that strikes it out before its turn.** Each relay that the survey misses would then refuse too, so the survey would be a veto again.
+
 ## Left as it is
 
 `log/table.cc` picks a doubt's slot by the epoch's number. So after a restart the last eight doubts are overwritten out of order, and one may last up to seven epochs less or more. Every node does the same, and the bytes are sealed.

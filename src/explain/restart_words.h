@@ -11,7 +11,8 @@ inline constexpr std::uint32_t kAmplePledgesPercent = 80;
 inline const char* what_ends_a_stall(bool lacks_pledges) {
   return lacks_pledges
              ? "If the others have endorsed a restart that did not come about, the maintainers can end that with "
-               "`driftway-audit restart`. If they are gone for good, it takes a new launch"
+               "`driftway-audit restart`. If they have lost their disks, their operators can with --lost-before-close. "
+               "If they are gone for good, it takes a new launch"
              : "If too many seats are gone for good, the maintainers can end that with `driftway-audit restart`";
 }
 

@@ -116,7 +116,8 @@ Bitmap judge_survivors(const Survivors& found, const Stall& stall, Doubts& doubt
           ? fmt::format("Another {}% say that they are past epoch {}: let this node catch up", ahead,
                         stall.state.epoch.value)
           : fmt::format("It cannot ask a node that only dials out, has moved, or has no address family in common with "
-                        "it{}. If enough of those run, go on: the endorsements decide. If not, bring more back, or "
+                        "it{}. If enough of those run, go on: the endorsements decide. If not, bring more back, have "
+                        "operators vouch for lost disks (--lost-before-close), or "
                         "launch anew with `genesis --standing-from`",
                         percent_of(alive) == able ? ""
                                                   : fmt::format(", and another {}% pledged earlier in this epoch",

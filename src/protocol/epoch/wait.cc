@@ -7,7 +7,8 @@ namespace driftway {
 namespace {
 
 constexpr const char* kOldDisks =
-    "their old disks return, or their operators vouch for sound folders (--never-restored) or for destroyed ones";
+    "their old disks return, or their operators vouch for sound folders (--never-restored) or for destroyed ones "
+    "(--lost-before-close)";
 
 std::string words_on_a_pause(const Wait& wait) {
   const std::string cause =
@@ -20,8 +21,8 @@ std::string words_on_a_pause(const Wait& wait) {
   std::string words = fmt::format("{} until a restart, unless {}", cause, kOldDisks);
   if (!wait.too_few_pledged) return words;
   return fmt::format(
-      "{}. But only {}% of the regulars have pledged, and a restart needs {}% with their tickets. Without them it "
-      "takes a new launch",
+      "{}. But only {}% of the regulars have pledged, and a restart needs {}% with their tickets. If neither those "
+      "disks nor that word can be had, it takes a new launch",
       words, *wait.too_few_pledged, kQuorumPercent);
 }
 
