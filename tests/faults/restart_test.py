@@ -307,6 +307,10 @@ class RestartTest(RestartableNetwork):
         explained = json.loads(run(PROGRAM, "explain", "n1r0", "--node", members[0].url, "--format", "json"))
         past = [line["epoch"] for line in explained["history"]]
         promise(stalled - 1 in past and stalled not in past, f"the orphan {stalled} counts as a relay's past: {past}")
+        for command in (["explain", "n1r0"], ["history", "groups"], ["history", "round-trips"]):
+            for epoch in (stalled - 1, stalled):
+                done = attempt(PROGRAM, *command, "--node", members[0].url, "--epoch", epoch)
+                promise((done.returncode, "orphan" in done.stderr) == (0, epoch == stalled), done.stderr)
         log = ["--genesis", self.genesis, "--node", others[0].url, "--epoch", stalled, "--format", "summary"]
         recomputed = attempt(PROGRAM, "recompute", *log)
         promise(orphan["verdict"] in recomputed.stdout and "orphan" in recomputed.stderr, recomputed.stderr)

@@ -90,8 +90,21 @@ std::string AskedNodes::file_of_epoch(HttpClient& node, std::string_view epoch, 
   std::string body = epoch == "latest"
                          ? download_newest(node, file, [](const std::string& notice) { tell("{}", notice); })
                          : node.get(fmt::format("/v1/epochs/{}/{}", url_escaped(epoch), file)).required();
-  check_network_of(parse_json_or_null(body, "a node"));
-  return body;
+  Json answer = parse_json_or_null(body, "a node");
+  check_network_of(answer);
+  return epoch != "latest" && mark_if_orphan(node, answer) ? json_text(answer) : body;
+}
+
+bool AskedNodes::mark_if_orphan(HttpClient& node, Json& answer) {
+  const Json epoch = answer.is_object() ? answer.value("epoch", Json()) : Json();
+  if (!epoch.is_number_unsigned()) return false;
+  const Json summary = parse_json_or_null(node.get("/v1/epochs/" + epoch.dump()).body.value_or(""), "a node");
+  const Json restart = summary.is_object() ? summary.value("skipped_by", Json()) : Json();
+  if (!restart.is_number_unsigned()) return false;
+  tell("epoch {} is an orphan: the restart at epoch {} left it out of the log, and nothing builds on it", epoch.dump(),
+       restart.dump());
+  answer["skipped_by"] = restart;
+  return true;
 }
 
 // After a new launch, the same mirrors count another log's epochs from 0.

@@ -33,6 +33,8 @@ struct AskedNodes {
 
   // The JSON of an epoch, which is as in --epoch.
   std::string file_of_epoch(HttpClient& node, std::string_view epoch, std::string_view file) const;
+  // If the answer's epoch is an orphan, it tells the user, adds the field `skipped_by`, and returns true.
+  static bool mark_if_orphan(HttpClient& node, Json& answer);
   void check_network_of(
       const Json& answer) const;  // Throws Error unless it is that of the checkpoint, if one is given.
 };

@@ -180,11 +180,12 @@ void print_sheet(const HistoryOptions& options, const std::string& asked_path) {
       if (rows.back().size() != rows.front().size()) throw Error("the pages from {} do not fit together", found.node);
     }
   }
+  HttpClient node(options.asked.egress(), found.node, kDefaultSourcePatience, WhenBusy::kWait);
+  if (!options.epoch.empty() && options.epoch != "latest") AskedNodes::mark_if_orphan(node, found.sheet);
   if (options.format == "json") {
     found.sheet.erase("pages");
     write_output(found.sheet.dump(2, ' ', true) + "\n");
   } else if (options.format == "csv") {
-    HttpClient node(options.asked.egress(), found.node, kDefaultSourcePatience, WhenBusy::kWait);
     std::string text;
     for (const std::string& target : pages_of(found, options, path + ".csv")) {
       const std::string page = node.get(target).required();

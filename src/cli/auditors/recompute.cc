@@ -43,14 +43,17 @@ Source open_node(const Egress& egress, const LogOptions& options, const std::sha
   return {with_epoch_from_keepers(egress, network, std::move(remote), latest, epoch), epoch};
 }
 
-Source open_source(const LogOptions& options, const std::shared_ptr<const Network>& network) {
-  Source source = options.node.empty() ? open_folder(options, network->id, kFormatVersion)
-                                       : open_node(options.egress(), options, network);
+Source telling_of_orphan(Source source) {
   if (const Gaps gaps = Gaps::of(*source.archive); const Gap* gap = gaps.that_skips(source.epoch)) {
     tell("the restart at epoch {} left epoch {} out of the log. If it was sealed, it is an orphan",
          gap->record.first_epoch().value, source.epoch.value);
   }
   return source;
+}
+
+Source open_source(const LogOptions& options, const std::shared_ptr<const Network>& network) {
+  return telling_of_orphan(options.node.empty() ? open_folder(options, network->id, kFormatVersion)
+                                                : open_node(options.egress(), options, network));
 }
 
 void show_progress(const Outcome& outcome) { show_epoch(outcome.statement.epoch); }
@@ -142,7 +145,7 @@ CheckedExport checked_export(const Egress& egress, const LogOptions& options,
                              const std::shared_ptr<const Network>& network,
                              const std::optional<TrustedCommittee>& trusted) {
   need_rules(network->genesis.first_rules());
-  return checked_export_of(open_node(egress, options, network), network, trusted);
+  return checked_export_of(telling_of_orphan(open_node(egress, options, network)), network, trusted);
 }
 
 void run_export(const LogOptions& options) {
