@@ -14,6 +14,7 @@ from unittest import mock
 
 import tomllib
 from known_bugs import promise
+from mirrors import IN_OFFICE_AT
 from network import PATIENCE_S, PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until, utc
 
 
@@ -100,6 +101,20 @@ class RestoreTest(NetworkTest):
         node.config.unlink()
         restore = ["init", "--restore", "--dir", node.folder, "--checkpoint", self.genesis, "--from", node.url]
         done = attempt(PROGRAM, *restore, env=os.environ | later)
+        promise(done.returncode != 0 and "Get a new one" in done.stderr, done.stderr)
+
+    def test_nor_does_it_if_the_newest_epoch_is_incomplete(self):
+        node, other = self.launch(2, epoch_seconds=3)
+        old = self.folder / "old"
+        run(PROGRAM, "checkpoint", "--genesis", self.genesis, "--node", node.url, "--out", old)
+        dated = bytearray(old.read_bytes())
+        struct.pack_into("<q", dated, IN_OFFICE_AT, int(time.time() - 31 * 86400) * 1000)
+        old.write_bytes(dated)
+        with other.inside():
+            run("nft", "table inet t { chain c { type filter hook input priority 0; meta l4proto udp drop; }; }")
+        need(lambda: node.epoch() > node.latest() + 2, "incomplete epochs")
+        node.config.unlink()
+        done = attempt(PROGRAM, "init", "--restore", "--dir", node.folder, "--checkpoint", old, "--from", node.url)
         promise(done.returncode != 0 and "Get a new one" in done.stderr, done.stderr)
 
     def test_a_replaced_key_that_has_a_seat_is_restored_whatever_a_stale_mirror_says(self):

@@ -59,6 +59,7 @@ class SealSearch {
     client::follow_to(trusted_, statement.epoch, std::bind_front(&SealSearch::required, this));
     seal.check(trusted_.network, trusted_.committee);
     found_.sealed = statement;
+    if (statement.complete) found_.last_verdict_at = statement.closed_at;
     found_.committee = committee_hash(trusted_.committee);
   }
 

@@ -11,6 +11,7 @@ struct NewestSeal {
   std::string source;
   std::optional<Statement> sealed;  // Checked, and of the trusted term or a later one.
   Digest committee;                 // The hash of the one that signed it.
+  WallTime last_verdict_at;         // The close of the newest complete epoch that it has shown.
   std::string problem;              // Why it has shown no more.
 };
 

@@ -57,9 +57,7 @@ std::vector<NewestSeal> seals_for(const InitOptions& options, const client::Clie
 // An old committee's keys may have leaked, so its checkpoint proves nothing. But once the log has had no verdict for as
 // long, there is no younger one. Then the roster is taken on the word of most sources, as a client takes a checkpoint.
 void keep_what_most_show_of_a_stall(std::vector<NewestSeal>& seals, const client::Checkpoint& old, WallTime now) {
-  const auto is_young = [&](const NewestSeal& each) {
-    return each.sealed->complete && each.sealed->closed_at >= now - client::kLongestTrust;
-  };
+  const auto is_young = [&](const NewestSeal& each) { return each.last_verdict_at >= now - client::kLongestTrust; };
   if (std::ranges::any_of(seals, is_young)) old.check_age(now);
   const std::size_t answers = seals.size();
   const std::optional<Statement> middle = seals[answers / 2].sealed;
