@@ -6,6 +6,7 @@
 #include "directory/restart_notice.h"
 #include "files/csv_records.h"
 #include "files/patch.h"
+#include "files/patient_read.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
 #include "http/client/file_start.h"
@@ -88,7 +89,9 @@ DirectoryWatch::Stamp DirectoryWatch::stamp() const {
 
 void DirectoryWatch::take_spare() {
   try {
-    const std::string text = read_directory_text(feed_.spare);
+    const std::optional<std::string> kept = patiently(feed_.spare, read_directory_text);
+    if (!kept) return;
+    const std::string& text = *kept;
     DirectoryCopy copy = parse_directory(text, feed_.spare.string(), feed_.trust);
     directory_ = std::make_shared<const Directory>(std::move(copy.directory));
     edition_ = copy.edition;
@@ -98,8 +101,8 @@ void DirectoryWatch::take_spare() {
     kept_text_ = hash_bytes("directory text", bytes_of(text));
     if (edition_) kept_start_ = through_signed_line(text);
     bytes_in_use_ = text.size();
-  } catch (const Error&) {
-    return;  // There is none yet, or it is from before a change of key or network.
+  } catch (const std::runtime_error&) {
+    return;  // It is lost, or from before a change of key or network.
   }
 }
 

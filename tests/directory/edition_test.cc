@@ -1,4 +1,9 @@
 // Signed editions, and what a node does with one.
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
+
 #include "directory/directory_watch.h"
 #include "directory/source.h"
 #include "files/patch.h"
@@ -64,6 +69,18 @@ TEST_F(Following, AMaintainersKeyBuysNoLongerRowsOrCells) {
     EXPECT_EQ(relays_after(watch, signed_directory_text(plain_text(0) + row + "\n", next, maintainer())), 4);
     EXPECT_THAT(watch.problem(), HasSubstr(cause));
   }
+}
+
+TEST_F(Following, ASpareThatFailsForAMomentStillRefusesAnOlderEdition) {
+  const auto sound = scratch.write("sound.csv", edition_text(4, kNoon));
+  std::filesystem::create_symlink(feed.spare, feed.spare);
+  const pid_t mender = fork();  // This suite may start no thread.
+  if (mender == 0) {
+    std::this_thread::sleep_for(Milliseconds{200});
+    _exit(std::rename(sound.c_str(), feed.spare.c_str()));
+  }
+  EXPECT_EQ(start_on(edition_text(5, kNoon - Seconds{1})).directory()->by_id.size(), 4);
+  waitpid(mender, nullptr, 0);
 }
 
 TEST_F(Following, ASpareStaysWithItsKeyWhenTheSettingsChange) {

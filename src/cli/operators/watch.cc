@@ -8,6 +8,7 @@
 #include "cli/operators/watch_metrics.h"
 #include "client/system/follower.h"
 #include "explain/offers.h"
+#include "files/patient_read.h"
 #include "node/logging.h"
 #include "watch/rounds.h"
 
@@ -51,19 +52,6 @@ Couriers couriers_of(const WatchOptions& options, WatchFolder& folder) {
 }
 
 // A watcher with its file and its couriers. It saves each message before it delivers it, if the disk allows.
-// Empty if there is none. Only a file that goes on failing is given up, since it may hold messages that are owed.
-std::optional<std::string> patiently_read(const std::filesystem::path& file) {
-  constexpr Seconds kLongestPause{4};
-  for (Milliseconds pause{250};; pause *= 2) {
-    try {
-      return std::filesystem::exists(file) ? std::optional(read_file(file)) : std::nullopt;
-    } catch (const std::runtime_error&) {
-      if (pause > kLongestPause) throw;
-    }
-    std::this_thread::sleep_for(pause);
-  }
-}
-
 class WatchRun {
  public:
   // To be made before the session refreshes.
@@ -167,7 +155,7 @@ class WatchRun {
   watch::Watcher restored(watch::Watcher::Settings settings) const {
     for (const auto& [channel, courier] : couriers_) settings.channels.insert(channel);
     try {
-      const std::optional<std::string> saved = patiently_read(file_);
+      const std::optional<std::string> saved = patiently(file_, [](const auto& file) { return read_file(file); });
       require(saved != "", "it is empty");
       return {settings, saved.value_or("")};
     } catch (const std::runtime_error& cause) {  // To stop here would be a silence that nobody is told of.
