@@ -16,7 +16,6 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 
 ## Clients
 
-- A restart costs each client about 1.8 MB, in place of 11 KB. That is more than the recommended mirrors' caps.
 - `a.co.uk` and `b.co.uk` count as one domain. Nothing checks CORS at a key's URL. Behind nginx all clients share one ration.
 - A throttled tab may never find a silent source overdue. Browsers tell mirrors their `User-Agent` and the app's `Origin`.
 - A controller that keeps resetting Tor's exclusions beside a running follower got 6 streams of 283 out of the list.
@@ -27,4 +26,4 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 
 ## Never tried
 
-Real power cuts and syncs that drop data; added delay and random loss; systemd and containers; Firefox and Safari; Tor 0.4.8, bridges and a consensus of thousands; real Atlas files; survivors of a stall that only dial out.
+Real power cuts and syncs that drop data; added delay and random loss; systemd and containers; Safari; Tor 0.4.8, bridges and a consensus of thousands; real Atlas files; survivors of a stall that only dial out.

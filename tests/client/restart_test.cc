@@ -5,6 +5,7 @@
 #include "client/refresh.h"
 #include "client/renewal.h"
 #include "tests/client/mirror.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace restart_test {
@@ -113,6 +114,19 @@ TEST(ClientRestart, IsKeptInAStateThatALaterCheckpointsClientShares) {
   EXPECT_EQ(newcomer.restarted_at(), crossed.restarted_at());
   holds_orphan.resume(Client::open(newcomer.saved()), log.now());
   EXPECT_EQ(holds_orphan.verdict(log.now()).epoch, log.last());
+}
+
+// At 9,000 relays the page has about 620 KB, and the whole table 676 KB.
+TEST(ClientRestart, CostsAnHourlyClientOnlyItsProofAndTheChanges) {
+  Log log(5);
+  Client client = log.client();
+  log.restart();
+  const Mirror mirror = log.mirror();
+  client.refresh(mirror, log.now());
+  const auto is_large = [](const std::string& path) {
+    return path.starts_with("/v1/handovers") || path.ends_with("/refresh/new");
+  };
+  KNOWN_BUG("a-restart-costs-clients-a-first-download", std::ranges::none_of(*mirror.asked, is_large));
 }
 
 TEST(ClientRestart, TwoInARowAreFollowed) {
