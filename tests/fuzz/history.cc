@@ -49,10 +49,13 @@ bool is_lost(std::uint32_t receiver, const Event& event) {
          ((kind == Kind::kNotarizeVote || kind == Kind::kNullifyVote) && receiver < kNodes / 2);
 }
 
-bool brings_changes(const Event& event) {
-  const auto* received = std::get_if<Received>(&event);
-  const Message message = received == nullptr ? Message{} : decode<Message>(received->message);
-  return std::holds_alternative<Items>(message) && std::get<Items>(message).topic.kind == Kind::kChange;
+// A quarter of them, so that the receiver's own list is still long.
+void lose_changes(Bytes& bytes) {
+  auto message = decode<Message>(bytes);
+  auto* items = std::get_if<Items>(&message);
+  if (items == nullptr || items->topic.kind != Kind::kChange) return;
+  std::erase_if(items->parts, [](const Part& part) { return part.slot % 4 == 0; });
+  bytes = encode(message);
 }
 
 // The wave's last relay signs another report for each node, so members must fetch the proposal's pieces.
@@ -152,9 +155,11 @@ class Recorder {
   void give(std::uint32_t relay, Event event) {
     Node& node = nodes_[relay];
     if (!node.host || is_lost(relay, event)) return;
-    if (relay == behind_the_wave_ && brings_changes(event) && !node.host->view().counters.contains("blocks_drafted"))
-      return;
-    if (auto* received = std::get_if<Received>(&event)) double_a_report(history_, relay, received->message);
+    if (auto* received = std::get_if<Received>(&event)) {
+      double_a_report(history_, relay, received->message);
+      const bool is_behind = relay == behind_the_wave_ && !node.host->view().counters.contains("blocks_drafted");
+      if (is_behind) lose_changes(received->message);
+    }
     const TimedEvent& timed = history_.lives[node.life].events.emplace_back(TimedEvent{now_, std::move(event)});
     for (const Effects& effects : node.host->step(timed)) {
       for (const Write& write : effects.writes) {

@@ -34,7 +34,7 @@ struct History {
 
   std::shared_ptr<const Network> network;
   std::shared_ptr<const Directory> directory;
-  // The wave's first leader has the second, which lacks some rows. It also hears of no join until it drafts.
+  // The wave's first leader has the second, which lacks some rows. It also misses some joins until it drafts.
   std::array<std::shared_ptr<const Directory>, 2> wave_directories;
   std::map<PublicKey, SecretKey> keys;
   std::vector<Life> lives;
