@@ -152,7 +152,9 @@ UpdateLock::~UpdateLock() {
 
 std::vector<fs::path> entries_of(const fs::path& folder) try {
   if (!fs::is_directory(folder)) return {};
-  return {fs::directory_iterator(folder), {}};
+  std::vector<fs::path> entries{fs::directory_iterator(folder), {}};
+  std::erase(entries, folder / "lost+found");
+  return entries;
 } catch (const fs::filesystem_error& failure) {
   throw Error("cannot list {}: {}", folder.string(), failure.code().message());
 }

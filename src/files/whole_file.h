@@ -48,7 +48,7 @@ void write_output(std::string_view content);  // To standard output, flushed.
 // To standard output, unless that is where the file went.
 void write_summary_of(const std::filesystem::path& written, std::string_view content);
 
-// None if there is no such folder. One that cannot be read never passes for empty.
+// None if there is no such folder. One that cannot be read never passes for empty. A volume's lost+found is left out.
 std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder);
 
 void make_folder(const std::filesystem::path& folder);   // And those above it, unless they exist.

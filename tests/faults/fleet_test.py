@@ -247,7 +247,8 @@ class FleetTest(NetworkTest):
         ):
             done = attempt("strace", "-o", "/dev/null", *fault, *init)
             self.assertEqual((done.returncode, "Input/output error" in done.stderr), (1, True), done.stderr)
-        run(*init)
+        (closed := nodes / "lost+found").mkdir()
+        run("strace", "-o", "/dev/null", "-P", closed / "node.toml", "-e", "inject=all:error=EACCES", *init)
         self.assertEqual([(each.parts[-3], each.read_text()) for each in nodes.glob("*/keys/r1.key")], [("d", key)])
 
     def test_a_stall_is_told_and_so_is_its_end(self):

@@ -131,7 +131,7 @@ class PrivateTor:
 
     def _start_router(self, place: int, address: str) -> None:
         settings = f"""Nickname r{place}\nAddress {address}\nORPort {address}:{OR_PORT + place}
-            SocksPort 0\nAssumeReachable 1\nExitRelay 1\nExitPolicy accept *:*\nContactInfo none
+            SocksPort 0\nAssumeReachable 1\nExitRelay 1\nContactInfo none
             ServerDNSDetectHijacking 0\nServerDNSResolvConfFile {self.folder}/resolv.conf\n"""
         if place < AUTHORITIES:  # A guard must be Fast and Stable too, which by default some routers are not.
             settings += f"""DirPort {address}:{DIR_PORT + place}\nAuthoritativeDirectory 1\nV3AuthoritativeDirectory 1
@@ -140,4 +140,5 @@ class PrivateTor:
                 AuthDirFastGuarantee 0\nAuthDirVoteStableGuaranteeMTBF 0\nAuthDirVoteStableGuaranteeMinUptime 0
                 TestingV3AuthInitialVotingInterval 10\nTestingV3AuthInitialVoteDelay 2\nTestingV3AuthInitialDistDelay 2
                 V3AuthVotingInterval 20\nV3AuthVoteDelay 2\nV3AuthDistDelay 2\nV3AuthNIntervalsValid 10\n"""
-        self.running.append(Tor(self.folder / f"router{place}", self.shared + settings + self.more.get(place, "")))
+        settings += f"{self.more.get(place, '')}\nExitPolicy accept *:*\n"  # Of policies, the first that fits counts.
+        self.running.append(Tor(self.folder / f"router{place}", self.shared + settings))

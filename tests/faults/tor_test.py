@@ -302,6 +302,46 @@ class TorTest(MirrorsTest):
 
         self.assertEqual(side_by_side(leaks, tors), [False, False])
 
+    def leaks_at_a_reload_with_an_accept(self, follower_gets):
+        """The streams wait under a list whose exits do not allow their port."""
+        self.start_network(2, dict.fromkeys(range(3), "ExitPolicy accept *:80,accept *:443,reject *:*\n"))
+        tor, follower = self.followed_tor("exits", settings="ExcludeExitNodes r3,r4,r5\n")
+        self.await_list(tor)
+        need(lambda: "PROGRESS=100" in tor.ask("GETINFO status/bootstrap-phase"), "the end of its start")
+        with ThreadPoolExecutor(STREAMS) as pool:
+            waiting = [pool.submit(tor.reaches, "127.0.0.1", self.port, str(user), 110) for user in range(STREAMS)]
+            need(lambda: tor.ask("GETINFO stream-status").count(f":{self.port}") >= STREAMS, "the streams to wait")
+            follower.send_signal(follower_gets)
+            torrc = tor.folder.with_suffix(".torrc")
+            torrc.write_text(torrc.read_text().replace("r3,r4,r5", "accept 127.0.0.0/8"))
+            tor.ask("SIGNAL RELOAD")
+            return any(each.result() for each in waiting)
+
+    def test_a_reload_lets_out_no_stream_that_waited_under_a_list(self):
+        self.assertFalse(self.leaks_at_a_reload_with_an_accept(signal.SIGCONT))
+
+    @known_bug("a-reload-under-a-hung-follower-lets-waiting-streams-out")
+    def test_a_reload_lets_out_no_stream_that_waited_though_the_follower_hangs(self):
+        promise(not self.leaks_at_a_reload_with_an_accept(signal.SIGSTOP), "a stream left by an unlisted exit")
+
+    def test_a_stream_that_comes_as_the_follower_sets_options_connects_once(self):
+        self.start_network(1)
+        site = self.enterContext(socket.create_server(("", 0), backlog=1000))
+        tor, follower = self.followed_tor("behind", "--proxy", f"localhost:{self.network.next_port}")
+        tor.reach("127.0.0.1", self.port, "")
+        follower.send_signal(signal.SIGSTOP)
+        tor.ask("SETCONF SocksTimeout=121")
+        with ThreadPoolExecutor(STREAMS) as pool:
+            port = site.getsockname()[1]
+            waiting = [pool.submit(tor.reaches, "127.0.0.1", port, "", 60) for _ in range(STREAMS)]
+            need(lambda: tor.ask("GETINFO stream-status").count(f":{port}") >= STREAMS, "the streams to wait")
+            follower.send_signal(signal.SIGCONT)
+            self.assertTrue(all(each.result() for each in waiting))
+        site.setblocking(False)
+        for _ in range(STREAMS):
+            site.accept()[0].close()
+        self.assertRaises(BlockingIOError, site.accept)
+
     def test_a_follower_for_middles_takes_no_tor_that_has_kept_full_descriptors(self):
         self.start_network(1)
         tor = self.network.client("middle", line := "FetchUselessDescriptors 1\n")

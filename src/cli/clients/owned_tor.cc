@@ -227,7 +227,8 @@ void OwnedTor::let_go() {
 // This closes the hop a second time, in case a controller or a reload replaces ExcludeExitNodes. It does not reach the
 // streams that have already passed, and wait for a circuit.
 void OwnedTor::hold_streams() {
-  const bool has_passed_some = !own_user_.empty() || tor_->option(kHoldsStreams) != "1";
+  const bool has_passed_some =
+      std::exchange(was_open_, false) || !own_user_.empty() || tor_->option(kHoldsStreams) != "1";
   set({{kHoldsStreams, "1"}});
   if (has_passed_some) order_strangers("CLOSESTREAM {} 1");
 }
@@ -267,6 +268,7 @@ void OwnedTor::enforce() {
   if (predicts_circuits_ && hop_ == Hop::kExit) settings.emplace_back("ConfluxEnabled", "0");
 
   if (is_open) set_timer();
+  was_open_ |= is_open;
   tor_->order(fmt::format("{}{}", kEvents, holds_streams ? " STREAM" : ""));
   if (holds_streams && !is_open) hold_streams();
   set_hop(settings);
@@ -334,12 +336,20 @@ void OwnedTor::on_circuit(const std::string& event) {
   }
 }
 
-// For each stream of another program's that has no circuit yet. A line is: ID STATUS CIRCUIT TARGET
-void OwnedTor::order_strangers(fmt::format_string<const std::string&> command, bool only_to_onions) {
+// The targets of the streams that have no circuit yet, by id. A line is: ID STATUS CIRCUIT TARGET
+std::map<std::string, std::string> OwnedTor::waiting_streams() {
+  std::map<std::string, std::string> waiting;
   for (const std::string& stream : parts_of(tor_->info("stream-status").value_or(""), "\n")) {
     const std::vector<std::string> words = parts_of(stream, " ");
-    if (words.size() < 4 || words[2] != "0" || own_streams_.contains(words[0])) continue;
-    if (!only_to_onions || is_onion(words[3])) tor_->attempt(fmt::format(command, words[0]));
+    if (words.size() >= 4 && words[2] == "0") waiting.emplace(words[0], words[3]);
+  }
+  return waiting;
+}
+
+// For each of those that is another program's.
+void OwnedTor::order_strangers(fmt::format_string<const std::string&> command, bool only_to_onions) {
+  for (const auto& [id, target] : waiting_streams()) {
+    if (!own_streams_.contains(id) && (!only_to_onions || is_onion(target))) tor_->attempt(fmt::format(command, id));
   }
 }
 
@@ -352,7 +362,9 @@ void OwnedTor::on_stream(const std::string& event) {
   const bool is_own = !own_user_.empty() && event.contains(own_user_);
   if (is_own) own_streams_.insert(words[1]);
   const bool needs_no_exit = own_user_.empty() && is_onion(words[4]);
-  if (is_own || has_list() || needs_no_exit) tor_->attempt(fmt::format("ATTACHSTREAM {} 0", words[1]));
+  // The event may be stale. To attach a stream that has a circuit makes Tor start it over, with another such event.
+  if ((is_own || has_list() || needs_no_exit) && waiting_streams().contains(words[1]))
+    tor_->attempt(fmt::format("ATTACHSTREAM {} 0", words[1]));
 }
 
 // Without spare circuits Tor builds none by itself, but it ends its start and opens its onion services only after one.

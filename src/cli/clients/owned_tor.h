@@ -56,6 +56,7 @@ class OwnedTor {
   bool close_circuit(const std::string& circuit);
   void on_circuit(const std::string& event);
   void close_unlisted_circuits();
+  std::map<std::string, std::string> waiting_streams();
   void order_strangers(fmt::format_string<const std::string&> command, bool only_to_onions = false);
   void on_stream(const std::string& event);
   void start_first_circuit();
@@ -77,6 +78,7 @@ class OwnedTor {
   std::optional<TorView> view_;
   std::uint64_t changes_ = 0;
   RelayList list_;
+  bool was_open_ = false;  // Since waiting streams were last closed. A reload sets the hold, and closes none.
   bool predicts_circuits_ = true;
   std::set<std::string> own_streams_;
   std::string first_circuit_;  // Its id.
