@@ -16,9 +16,8 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 
 ## Clients
 
-- `a.co.uk` and `b.co.uk` count as one domain. Nothing checks CORS at a key's URL. Behind nginx all clients share one ration.
-- A throttled tab may never find a silent source overdue. Browsers tell mirrors their `User-Agent` and the app's `Origin`.
-- A controller that keeps resetting Tor's exclusions beside a running follower got 6 streams of 283 out of the list.
+- Behind nginx all users share one ration for old epochs. So a heavy one may hold up the old pages of handovers that a renewal needs from that host.
+- Under an entry follower, Tor may go on using a connection that it already had to a listed guard, at an untimed IPv6 or an earlier IPv4 address. No controller's command closes one.
 
 ## The rule
 

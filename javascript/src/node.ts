@@ -22,6 +22,14 @@ function targetOf(path: string): string {
   return targetOf(resolve(fs.realpathSync(dirname(path)), fs.readlinkSync(path)));
 }
 
+function ifAllowed(change: () => void): void {
+  try {
+    change();
+  } catch {
+    // Only root can give a file away, and some file systems have no modes.
+  }
+}
+
 /** The file keeps its owner, its mode and any links to it. */
 function keepAt(named: string, state?: Uint8Array): void {
   if (!state) return;
@@ -31,8 +39,8 @@ function keepAt(named: string, state?: Uint8Array): void {
   fs.mkdirSync(dirname(path), { recursive: true, mode: 0o700 });
   try {
     fs.writeFileSync(draft, state, { mode: 0o600, flush: true });
-    if (old) fs.chmodSync(draft, old.mode);
-    if (old && process.getuid?.() === 0) fs.chownSync(draft, old.uid, old.gid);
+    if (old) ifAllowed(() => fs.chmodSync(draft, old.mode));
+    if (old) ifAllowed(() => fs.chownSync(draft, old.uid, old.gid));
     fs.renameSync(draft, path);
   } finally {
     fs.rmSync(draft, { force: true });

@@ -50,7 +50,10 @@ impl Lock {
     fn take(path: PathBuf) -> io::Result<Self> {
         for _ in 0..LONGEST_WAIT.as_millis() / BETWEEN_TRIES.as_millis() {
             let file = match create(&path) {
-                Ok(new) => new.set_permissions(Permissions::from_mode(0o666)).map(|()| new).map(Some)?,
+                Ok(new) => {
+                    new.set_permissions(Permissions::from_mode(0o666)).ok(); // Some file systems have no modes.
+                    Some(new)
+                }
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
                 Err(_) => File::options().write(true).open(&path).ok(), // It may be gone, or not yet open to all.
             };
@@ -91,7 +94,7 @@ pub fn update(path: &Path, change: impl FnOnce(Option<Vec<u8>>) -> io::Result<Ve
     fs::remove_file(&name).ok(); // A killed run's.
     let mut draft = create(&name)?;
     if let Ok(old) = fs::metadata(path) {
-        draft.set_permissions(old.permissions())?;
+        draft.set_permissions(old.permissions()).ok();
         fchown(&draft, Some(old.uid()), Some(old.gid())).ok(); // Only root can give a file away.
     }
     draft.write_all(&state)?;

@@ -201,6 +201,15 @@ class Interfaces(MirrorsTest):
         self.lists(self.honest)
         self.assertEqual((link.is_symlink(), lasting.stat().st_mode & 0o777), (True, 0o640))
 
+    def state_is_where_modes_and_owners_cannot_be_set(self):
+        calls, program = "/^f?ch(mod|own)", self.program
+        self.program = ["strace", "-f", "-o", os.devnull, f"--trace={calls}", f"--inject={calls}:error=EPERM", *program]
+        try:
+            self.lists(self.honest)
+            self.lists(self.honest)
+        finally:
+            self.program = program
+
     def test_every_case_on_every_interface(self):
         cases = self.cases()
         plays = {name: functools.partial(self.check, *case) for name, case in cases.items()}
@@ -213,12 +222,13 @@ class Interfaces(MirrorsTest):
             self.mirror_offers_an_older_verdict,
             self.slower_run_shares_the_state,
             self.state_is_a_link_to_lasting_storage,
+            self.state_is_where_modes_and_owners_cannot_be_set,
         ):
             plays[story.__name__] = story
         # A browser takes the proxy that its user has set, and each run has a browser of its own.
         not_in_browser = {name for name, (_, variables, *_) in cases.items() if variables}
         not_in_browser |= {ONION_CASE, self.slower_run_shares_the_state.__name__}
-        not_in_browser |= {self.state_is_a_link_to_lasting_storage.__name__}
+        not_in_browser |= {name for name in plays if name.startswith("state_is_")}
 
         for place, (interface, program) in enumerate(programs(self).items()):
             self.interface, self.program = interface, program
