@@ -212,6 +212,7 @@ TEST(LostDisks, OfHalfTheRelaysStopTheLogOnlyUntilEnoughOperatorsVouch) {
     EXPECT_THROW(scene.run_epochs(1), Paused);
     EXPECT_EQ(vouch_for_the_lost_disks(scene, heirs), 10);
     expect_the_log_to_go_on(scene);
+    EXPECT_EQ(scene.record({2}).block->header.reports, 20);
   }
 }
 
@@ -311,6 +312,25 @@ TEST(LostDisks, HaveHeirsWithWhichARestartSucceedsThatFailedWithoutThem) {
   ASSERT_EQ(scene.open_epoch(), Epoch{3});
   scene.restarter.restart();
   EXPECT_NO_THROW(scene.run_epochs(3));
+}
+
+// All have pledged, so a node without a seat cannot tell why the log waits. A restart needs its voice.
+TEST(LostDisks, AreOfferedTheWordThoughTheLogWaitsForDeadSeats) {
+  Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24});
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-10});
+  std::size_t seats = 0;
+  std::size_t others = 0;
+  for (Machine* node : scene.simulation.honest_machines()) {
+    if (node->view().seats.empty() ? ++others > 3 : ++seats > 2) continue;
+    node->view().seats.empty() ? empty_disk(scene, node->host) : scene.faults.kill(*node, kUntilHealed);
+  }
+  scene.run_to_close(Seconds{30});
+  EXPECT_EQ(vouch_for_the_lost_disks(scene), 0);  // A slow close takes that long too.
+  scene.run_to_close(Seconds{90});
+  EXPECT_EQ(vouch_for_the_lost_disks(scene), 3);
+  scene.simulation.run_for(Seconds{30});
+  scene.restarter.restart();
 }
 
 TEST(LostDisks, HaveHeirsThatCanRestartTheLog) {

@@ -53,6 +53,20 @@ TEST(OutsideProbers, LetTheLogGoOnThoughThoseNodesHaveToSkip) {
                 {.honest_nodes = 10, .honest_relays = 10, .seats = 4, .recent_epochs = 2}, false));
 }
 
+// A ticket that was drawn early would outlive a disk that is lost later in the epoch, and its heir would lack it.
+TEST(OutsideProbers, MakeANodeRenewItsTicketOnlyJustBeforeTheClose) {
+  Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .epoch_length = Seconds{3600}, .term_epochs = 24});
+  scene.run_epochs(2);
+  const Machine& node = a_node(scene, false);
+  const auto last_drawn_in = [&] { return node.disk.load<HeldTickets>(Table::kTickets).value().back().drawn_in; };
+  scene.simulation.run_for(Seconds{10});
+  post_report_of(scene, node, a_node(scene, true));
+  scene.run_to_close(Seconds{-160});
+  EXPECT_LT(last_drawn_in(), Epoch{2});
+  scene.run_to_close(Seconds{-140});
+  EXPECT_EQ(last_drawn_in(), Epoch{2});
+}
+
 // The node runs, and has no report of its own by which to date an image.
 TEST(OutsideProbers, LeaveAnImageOfTheNodeNoVote) {
   for (const bool posts_to_the_node : {false, true}) {

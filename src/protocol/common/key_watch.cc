@@ -32,9 +32,12 @@ void KeyWatch::note(const Relay& relay, Epoch epoch, bool may_be_a_node) {
 }
 
 // Not for an older sign: a twin signs only into an empty slot, and the alarm would lapse.
-bool KeyWatch::was_just_used_by_another(const std::string& id, Epoch open) const {
-  const auto last = last_uses_.find(id);
-  return last != last_uses_.end() && last->second + 1 >= open;
+KeyWatch::Other KeyWatch::has_just_signed_for(const std::string& id, Epoch open) const {
+  const auto is_in = [&](const std::map<std::string, Epoch>& last) {
+    return last.contains(id) && last.at(id) + 1 >= open;
+  };
+  if (is_in(last_signs_)) return Other::kNode;
+  return is_in(last_uses_) ? Other::kProber : Other::kNobody;
 }
 
 std::map<std::string, Epoch> KeyWatch::signed_elsewhere(Epoch open) const {

@@ -13,6 +13,8 @@ namespace driftway {
 
 class KeyWatch {
  public:
+  enum class Other : std::uint8_t { kNobody, kProber, kNode };
+
   // The store may lack what this key signed before the start, as after a lost disk. So its signatures show nothing
   // until after the epoch in which the node catches up.
   void excuse(const PublicKey& key) { excused_.insert(key); }
@@ -30,7 +32,7 @@ class KeyWatch {
 
   // By relay id: the last epoch with a sign, unless that is so long ago that the other node has stopped.
   std::map<std::string, Epoch> signed_elsewhere(Epoch open) const;
-  bool was_just_used_by_another(const std::string& id, Epoch open) const;  // By a node or a prober.
+  Other has_just_signed_for(const std::string& id, Epoch open) const;
 
  private:
   void note(const Relay& relay, Epoch epoch, bool may_be_a_node);

@@ -127,10 +127,12 @@ std::optional<Wait> OpenEpoch::wait() const {
     wait.heard = (pool_.held({Kind::kList}) - without_tickets).count();
   if (lacks_pledges()) wait.too_few_pledged = promises_.pledged_percent();
   const Bitmap held_back = guard_.held_back_seats();
+  const Timeouts& timeouts = outbox_.timeouts;
+  const Milliseconds patience = wait.cause() == Wait::Cause::kUnknown ? timeouts.long_overdue : timeouts.overdue;
   // A list shows that the old store outlived the close.
   if ((!held_back.empty() || !promises_.voiceless().empty()) && (held_back & pool_.held({Kind::kList})).empty() &&
-      outbox_.now.wall >= context_->state.closes_at + outbox_.timeouts.overdue) {
-    wait.word = {context_->epoch(), context_->state.closes_at - outbox_.timeouts.earliest_list};
+      outbox_.now.wall >= context_->state.closes_at + patience) {
+    wait.word = {context_->epoch(), context_->state.closes_at - timeouts.earliest_list};
   }
   return wait;
 }

@@ -11,6 +11,9 @@ constexpr Topic kTickets{Kind::kNonce};
 constexpr Key kTicketMoves{Table::kTickets, {}, 2};
 constexpr std::uint32_t kEpochsAMoveIsKept = 8;
 
+// Earlier ones may have nodes of release 0.5.0, whose old disks would take such a report for their original's.
+constexpr RuleVersion kFirstRulesThatSaveSparesReports{6};
+
 // The ticket of a store that lacks the named one begins as that does, unless the store has just lost it. So a taker can
 // tell a third store's ticket from the loser's, even if the loser runs an older release.
 constexpr std::uint64_t kEchoedBits = std::uint64_t{0xffff} << 48;
@@ -131,7 +134,7 @@ bool TicketGuard::is_a_new_stores(const Part& ticket) const {
   return drawn == echoing(named_for(signer_of_ticket(context_, ticket.slot)), drawn);
 }
 
-std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, bool has_a_twin) const {
+std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, KeyWatch::Other other) const {
   const auto usual_if = [](bool draws) { return draws ? std::optional(TicketRank::kUsual) : std::nullopt; };
   const std::optional<std::uint32_t> replacement = ticket_slot_of(context_, key, TicketRank::kReplacement);
   const bool is_incoming = replacement && std::ranges::count(context_.keys, key) == 0;
@@ -147,10 +150,11 @@ std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, bool h
   if (replacement && local_.rights.has_just_inherited()) return TicketRank::kReplacement;
   if (named_for(key) == kBlankTicket) return TicketRank::kUsual;
   if (is_incoming && may_be_an_image(key)) return usual_if(turn_ >= Turn::kImages);
-  if (has_a_twin && !moves_.has_taken(key)) return TicketRank::kUsual;
+  if (other == KeyWatch::Other::kNode && !moves_.has_taken(key)) return TicketRank::kUsual;
   if (replacement) return usual_if(turn_ >= Turn::kRenewals);
   const Part* report = pool_.find({Kind::kReport}, context_.relay_with(key).value().value);
-  const bool has_reported = report != nullptr && dates_its_store(context_, *report);
+  const bool has_reported =
+      report != nullptr && dates_its_store(context_, *report) && other != KeyWatch::Other::kProber;
   return usual_if(turn_ >= Turn::kRenewals && !has_reported && !cutoff_.opened_too_late());
 }
 
@@ -166,7 +170,7 @@ void TicketGuard::draw() {
     if (replacement && !filled.has(*replacement) && local_.rights.may_vote_for(key))
       reclaim_if_filled_.push_back(*replacement);
     const std::optional<TicketRank> rank =
-        rank_to_draw(key, local_.key_watch.was_just_used_by_another(relay.description.id, context_.epoch()));
+        rank_to_draw(key, local_.key_watch.has_just_signed_for(relay.description.id, context_.epoch()));
     if (!rank) continue;
     const std::uint32_t slot = ticket_slot_of(context_, key, *rank).value();
     if (filled.has(slot)) continue;
@@ -194,7 +198,7 @@ Bitmap TicketGuard::takeovers() const {
 void TicketGuard::leave_out(const Bitmap& takeovers, List& list) const {
   for (const std::uint32_t relay : takeovers.members()) {
     list.nonces.remove(ticket_slot_of(context_, context_.state.roster[relay].entry.key).value());
-    list.reports.remove(relay);
+    if (context_.state.rules < kFirstRulesThatSaveSparesReports) list.reports.remove(relay);
   }
 }
 

@@ -49,8 +49,8 @@ class TicketGuard {
   Bitmap seats_without_tickets() const;   // Of all nodes.
 
   // The relays without a seat for which a new store has drawn. If the log cannot go on without them, their old disks
-  // may have come back in place of the spares, and must keep their tickets. Such a key cannot reclaim its own, and its
-  // spare's report would outdate it. So a list then leaves both out. A new disk that stays draws again.
+  // may have come back in place of the spares, and must keep their tickets. Such a key cannot reclaim its own, so a
+  // list then leaves those draws out. A new disk that stays draws again.
   Bitmap takeovers() const;
   void leave_out(const Bitmap& takeovers, List& list) const;
 
@@ -92,7 +92,7 @@ class TicketGuard {
   Ticket named_for(const PublicKey& key) const;
   bool yields_to(const Part& ticket) const;
   bool is_a_new_stores(const Part& ticket) const;
-  std::optional<TicketRank> rank_to_draw(const PublicKey& key, bool has_a_twin) const;
+  std::optional<TicketRank> rank_to_draw(const PublicKey& key, KeyWatch::Other other) const;
 
   const Context& context_;
   const Roles& roles_;

@@ -62,12 +62,13 @@ Wait::Cause Wait::cause() const {
 }
 
 std::string Wait::words() const {
-  if (!word || cause() == Cause::kUnknown) return words_on_the_cause(*this);
+  if (!word) return words_on_the_cause(*this);
   return fmt::format(
       "{}. This node lacks tickets. If its old disks were destroyed before {}, and no restart had just been tried "
       "then, "
       "stop it and give it `--lost-before-close {}`. A disk that is only out of reach is not destroyed",
-      words_on_the_cause(*this), utc_text(word->lost_before), word->stalled.value);
+      cause() == Cause::kUnknown ? "too few seats vote, or this node is cut off from them" : words_on_the_cause(*this),
+      utc_text(word->lost_before), word->stalled.value);
 }
 
 }  // namespace driftway

@@ -23,7 +23,7 @@ struct Wait {
   std::optional<Word> word;
 
   Cause cause() const;
-  std::string words() const;  // Empty if the cause is unknown.
+  std::string words() const;  // Empty if the cause is unknown, and there is no word to give.
 };
 
 }  // namespace driftway
