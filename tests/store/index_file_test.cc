@@ -5,6 +5,7 @@
 
 #include "files/whole_file.h"
 #include "tests/support/fixtures.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace index_file_test {
@@ -137,6 +138,17 @@ TEST_F(IndexFileTest, LosesNothingIfItsCopyCannotBePutInPlaceAtFirst) {
     store->compact();
     expect_every_epoch(*store);
   }
+}
+
+TEST_F(IndexFileTest, LosesNothingToAFlippedBitInThePagesOwnHeader) {
+  constexpr std::size_t kKindOfTheTablesPage = 4096;
+  std::string bytes = read_file(file);
+  bytes.at(kKindOfTheTablesPage) ^= 1;
+  write_file_atomically(file, bytes);
+  const auto store = open_index_file(file);
+  EXPECT_THROW(store->get(key_of(5)), Error);
+  EXPECT_THROW(store->compact(), Error);
+  KNOWN_BUG("one-flipped-bit-in-a-page-loses-history", store->get(key_of(5)) == value_of(5));
 }
 
 TEST_F(IndexFileTest, LosesNothingToAHeaderThatForbidsWriting) { expect_it_is_mended_after_a_flip_of(18); }
