@@ -27,7 +27,7 @@ The first design had three conditions: the old stores have stopped for good, the
 - **That forks** (`WORD_OF_A_FOLLOWER`). The others make a record valid without the old store. It follows the record, pledges for the new committee, and is destroyed. Its heir, on the old side, endorses a second record from the same base, which skips the new committee's block.
   So the third condition is that it neither endorsed nor followed one. An operator cannot know that of a dead disk, so the manual asks that nobody had tried a restart while it ran.
 - **The seat could be lost again at once** (`HEIR_DRAWS_AS_USUAL`). A seat renews its ticket minutes before the close, so the block may name one that the lost disk drew. An heir now draws a replacement, which outranks that.
-  A key without a seat has no ranks. It renews only in the last 150 s if it has no report of its own, or at once on a sign of a second node. If too many had, the next stall takes the word again.
+  A key without a seat has no ranks, and renews in every epoch if its reports are posted. So its heir also takes the ticket that the stalled epoch's block names, unless that bears the mark of a new store. Without that exception it forks (`HEIR_TAKES_ANY_DRAW`).
 
 An inherited ticket also counts as drawn in the stalled epoch. Otherwise the lost disk's last report would make the heir take itself for an image, or warn of a second node.
 

@@ -70,6 +70,7 @@ void Checker::on_recovery(const Machine& machine) {
   tickets.drawn.clear();
   tickets.in_doubt.clear();
   tickets.has_lost_the_blank = true;
+  tickets.inherited_in.reset();
   tickets.lost_at = timeline_.now();
   for (const HostedRelay& relay : machine.installation.settings.relays) note_amnesia(relay.key.public_key());
 }
@@ -106,7 +107,7 @@ void Checker::on_revival(const Machine& machine) {
 void Checker::on_inheritance(const Machine& machine) {
   TicketsOfAHost& tickets = tickets_[machine.host];
   tickets.drawn.merge(tickets_on_the_disk(machine));
-  const Epoch open = machine.head().epoch;
+  const Epoch open = tickets.inherited_in.emplace(machine.head().epoch);
   for (const Epoch epoch : {Gaps::of(machine.disk).back_from(open, 1), open}) {
     for (const auto& [key, ticket] : named_tickets(reference_[epoch].context->state, machine.keys())) {
       tickets.drawn.insert(ticket);
@@ -186,12 +187,14 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
   if (std::ranges::count(writes, Key{Table::kHead}, &Write::key) != 0) check_keys(honest);
 }
 
-// A ticket is the host's own if no store has had it before.
+// A ticket is the host's own if no store has had it before, or it inherits that of its own lost disk.
 void Checker::note_tickets(const Machine& machine, std::span<const Write> writes) {
   for (const Write& write : writes) {
     if (write.key != Key{Table::kTickets}) continue;
     for (const HeldTicket& held : decode<HeldTickets>(write.value.value())) {
-      if (every_ticket_.insert(held.ticket).second) tickets_[machine.host].drawn.insert(held.ticket);
+      TicketsOfAHost& own = tickets_[machine.host];
+      const bool is_inherited = own.inherited_in == held.drawn_in && own.lost.contains(held.ticket);
+      if (every_ticket_.insert(held.ticket).second || is_inherited) own.drawn.insert(held.ticket);
     }
   }
 }

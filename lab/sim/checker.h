@@ -61,6 +61,7 @@ class Checker {
     std::set<Ticket> drawn;  // Since it last lost its disk.
     std::set<Ticket> lost;
     Time lost_at{};
+    std::optional<Epoch> inherited_in;
     bool has_lost_the_blank = false;
     std::map<PublicKey, bool> had_the_blank;  // Of keys that have moved. It stays with the store that had it first.
     std::set<Ticket> in_doubt;                // Lost, but on its disk. The blank one may be among them.

@@ -1,4 +1,6 @@
 // Relays whose reports are posted by another program, while their own nodes are away.
+#include <ranges>
+
 #include "tests/lab_sim/scene.h"
 #include "tests/support/known_bug.h"
 
@@ -53,7 +55,7 @@ TEST(OutsideProbers, LetTheLogGoOnThoughThoseNodesHaveToSkip) {
                 {.honest_nodes = 10, .honest_relays = 10, .seats = 4, .recent_epochs = 2}, false));
 }
 
-// A ticket that was drawn early would outlive a disk that is lost later in the epoch, and its heir would lack it.
+// An image of the disk keeps its voice until a ticket that it lacks is named.
 TEST(OutsideProbers, MakeANodeRenewItsTicketOnlyJustBeforeTheClose) {
   Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .epoch_length = Seconds{3600}, .term_epochs = 24});
   scene.run_epochs(2);
@@ -65,6 +67,28 @@ TEST(OutsideProbers, MakeANodeRenewItsTicketOnlyJustBeforeTheClose) {
   EXPECT_LT(last_drawn_in(), Epoch{2});
   scene.run_to_close(Seconds{-140});
   EXPECT_EQ(last_drawn_in(), Epoch{2});
+}
+
+// The stalled epoch's block names tickets that the lost disks drew, and one that a second machine drew.
+TEST(OutsideProbers, CostTheHeirsOfLostDisksNoSecondWord) {
+  Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .epoch_length = Seconds{240}, .term_epochs = 24});
+  scene.run_epochs(2);
+  Machine& member = a_node(scene, true);
+  std::vector<Machine*> lost = scene.simulation.honest_machines();
+  std::erase_if(lost, [](const Machine* node) { return !node->view().seats.empty(); });
+  scene.simulation.run_for(Seconds{5});
+  for (const Machine* node : lost | std::views::drop(1)) post_report_of(scene, *node, member);
+  lost.front()->kill();
+  Machine& second = scene.simulation.add_machine(lost.front()->installation);
+  scene.faults.lose_disk(second, Loss::kEmptied, {});
+  scene.run_to_close(Seconds{-25});
+  for (Machine* node : lost) scene.faults.lose_disk(*node, Loss::kEmptied, {});
+  EXPECT_THROW(scene.run_epochs(1), Paused);
+  for (Machine* node : lost) scene.faults.vouch_for_the_loss(*node);
+  scene.run_epochs(1);
+  EXPECT_FALSE(second.holds_any_back());
+  for (const Machine* node : lost) EXPECT_EQ(node->holds_any_back(), node == lost.front());
+  EXPECT_NO_THROW(scene.run_epochs(3));
 }
 
 // The node runs, and has no report of its own by which to date an image.

@@ -25,6 +25,17 @@ bool had_a_seat_throughout(const Archive& archive, const PublicKey& key, const C
 
 }  // namespace
 
+Ticket echoing(Ticket named, Ticket random) {
+  constexpr std::uint64_t kEchoedBits = std::uint64_t{0xffff} << 48;
+  return {(named.value & kEchoedBits) | (random.value & ~kEchoedBits)};
+}
+
+bool is_a_new_stores(const Context& context, const Part& ticket) {
+  const auto drawn = body_of<Ticket>(ticket.bytes);
+  const std::uint32_t slot = ticket_slot_of(context, signer_of_ticket(context, ticket.slot)).value();
+  return drawn == echoing(context.state.tickets[slot], drawn);
+}
+
 bool dates_its_store(const Context& context, const Part& report) {
   const Report head = Report::head_of(report.bytes);
   const bool could_pledge =
@@ -178,7 +189,21 @@ std::set<PublicKey> SigningRights::outdated_keys(const Context& left, const Stat
   return outdated;
 }
 
+// A key without ranks cannot override what its lost store drew in the stalled epoch. Only this store and the earlier
+// ones have held the named ticket, so the word covers any draw but a new store's.
+void SigningRights::inherit_renewals(Outbox& outbox, const Context& left, const Block& block) {
+  for (const Part& part : block.body[Section::kNonces]) {
+    const PublicKey& key = signer_of_ticket(left, part.slot);
+    if (!may_vote_for(key) || ticket_slot_of(left, key, TicketRank::kReplacement) || is_a_new_stores(left, part))
+      continue;
+    const auto ticket = body_of<Ticket>(part.bytes);
+    if (std::ranges::count(tickets_, ticket, &HeldTicket::ticket) == 0) tickets_.push_back({key, ticket, left.epoch()});
+  }
+  store(outbox);
+}
+
 void SigningRights::leave(Outbox& outbox, const Context& left, const State& next, const Block* block) {
+  if (block != nullptr && inherited_in_ == left.epoch()) inherit_renewals(outbox, left, *block);
   if (const std::set<PublicKey> outdated = outdated_keys(left, next, block); !outdated.empty()) {
     outbox.warn(fmt::format(
         "epoch {}: {} of this node's relays reported while it was away, so its disk may be an old image. Their seats "

@@ -32,6 +32,11 @@ struct NamedTicket {
   bool operator==(const NamedTicket&) const = default;
 };
 
+// The ticket of a store that lacks the named one begins as that does, unless the store has just lost it. So a third
+// store's ticket can be told from a holder's or a loser's, even if that runs an older release.
+Ticket echoing(Ticket named, Ticket random);
+bool is_a_new_stores(const Context& context, const Part& ticket);
+
 // Whether a report of the context's epoch shows that the store with its relay's ticket ran. An outside prober cannot
 // pledge, and need not use the short form. A store whose report shows nothing renews its ticket instead.
 bool dates_its_store(const Context& context, const Part& report);
@@ -76,6 +81,7 @@ class SigningRights {
   std::map<PublicKey, Ticket> named_in(const State& state) const;
   std::vector<PublicKey> keys_that_hold(const std::map<PublicKey, Ticket>& named) const;
   void note_named(Outbox& outbox, const State& state, const std::map<PublicKey, Ticket>& named);
+  void inherit_renewals(Outbox& outbox, const Context& left, const Block& block);
   std::set<PublicKey> outdated_keys(const Context& left, const State& next, const Block* block) const;
 
   const Archive& archive_;

@@ -14,11 +14,6 @@ constexpr std::uint32_t kEpochsAMoveIsKept = 8;
 // Earlier ones may have nodes of release 0.5.0, whose old disks would take such a report for their original's.
 constexpr RuleVersion kFirstRulesThatSaveSparesReports{6};
 
-// The ticket of a store that lacks the named one begins as that does, unless the store has just lost it. So a taker can
-// tell a third store's ticket from the loser's, even if the loser runs an older release.
-constexpr std::uint64_t kEchoedBits = std::uint64_t{0xffff} << 48;
-Ticket echoing(Ticket named, Ticket random) { return {(named.value & kEchoedBits) | (random.value & ~kEchoedBits)}; }
-
 }  // namespace
 
 TicketGuard::TicketGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox,
@@ -126,12 +121,7 @@ Ticket TicketGuard::named_for(const PublicKey& key) const {
 }
 
 bool TicketGuard::yields_to(const Part& ticket) const {
-  return moves_.has_taken(signer_of_ticket(context_, ticket.slot)) && !is_a_new_stores(ticket);
-}
-
-bool TicketGuard::is_a_new_stores(const Part& ticket) const {
-  const auto drawn = body_of<Ticket>(ticket.bytes);
-  return drawn == echoing(named_for(signer_of_ticket(context_, ticket.slot)), drawn);
+  return moves_.has_taken(signer_of_ticket(context_, ticket.slot)) && !is_a_new_stores(context_, ticket);
 }
 
 std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, KeyWatch::Other other) const {
@@ -189,7 +179,7 @@ void TicketGuard::draw() {
 Bitmap TicketGuard::takeovers() const {
   Bitmap relays;
   for (const std::uint32_t slot : pool_.held(kTickets).members()) {
-    if (slot >= ticket_slots(context_.state) || !is_a_new_stores(*pool_.find(kTickets, slot))) continue;
+    if (slot >= ticket_slots(context_.state) || !is_a_new_stores(context_, *pool_.find(kTickets, slot))) continue;
     if (const auto relay = context_.relay_with(signer_of_ticket(context_, slot))) relays.add(relay->value);
   }
   return relays;
@@ -223,8 +213,8 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
   const auto is_old = [&](const Move& move) { return move.made_in + kEpochsAMoveIsKept < next.epoch; };
   std::erase_if(moves.taken, [&](const Move& move) { return is_old(move) || !local_.rights.may_vote_for(move.key); });
   std::erase_if(moves.lost, [&](const Move& move) { return is_old(move) || local_.rights.may_vote_for(move.key); });
-  local_.replaced_disks =
-      std::ranges::count_if(block.body[Section::kNonces], [this](const Part& each) { return is_a_new_stores(each); });
+  local_.replaced_disks = std::ranges::count_if(block.body[Section::kNonces],
+                                                [this](const Part& each) { return is_a_new_stores(context_, each); });
   local_.contested.clear();
   for (const auto& [relay, secret] : roles_.relays) {
     const PublicKey& key = secret->public_key();
@@ -234,10 +224,11 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
       continue;
     }
     const bool had_it = std::ranges::binary_search(before, key);
-    const bool gives_way = may_be_an_image(key) && named_for(key) != kBlankTicket && !is_a_new_stores(*logged);
+    const bool gives_way =
+        may_be_an_image(key) && named_for(key) != kBlankTicket && !is_a_new_stores(context_, *logged);
     if (local_.rights.may_vote_for(key) && (!had_it || gives_way)) moves.taken.push_back({key, context_.epoch()});
     if (!local_.rights.may_vote_for(key) && had_it && !gives_way) moves.lost.push_back({key, context_.epoch()});
-    if (!local_.rights.may_vote_for(key) && !had_it && is_a_new_stores(*logged)) local_.contested.insert(key);
+    if (!local_.rights.may_vote_for(key) && !had_it && is_a_new_stores(context_, *logged)) local_.contested.insert(key);
   }
   if (!local_.caught_up_at) moves.lost.clear();  // A store that was away has been replaced.
   for (std::vector<Move>* each : {&moves.taken, &moves.lost}) std::ranges::sort(*each, {}, &Move::key);

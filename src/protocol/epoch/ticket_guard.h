@@ -91,7 +91,6 @@ class TicketGuard {
   void draw();
   Ticket named_for(const PublicKey& key) const;
   bool yields_to(const Part& ticket) const;
-  bool is_a_new_stores(const Part& ticket) const;
   std::optional<TicketRank> rank_to_draw(const PublicKey& key, KeyWatch::Other other) const;
 
   const Context& context_;
