@@ -13,6 +13,8 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 - A member offers what its list names only on its newest link, and only to linked members. A leader without links to the signers then gets late reports from its neighbours alone.
 - `ThinLines.LoseLittleMoreToWithheldDealingsThanToSilence` would fail on about 2 seeds of 12, so any change of the protocol can tip one of its three.
 - Colluders who jitter their answers may slow a witness's probes, or silence it, in a small network.
+- Twice in 80 rounds, the log stalled again after only as many operators had vouched for lost disks as it took. The other new disks' tickets probably missed that block. A second word ended it.
+- Just after its start in a stall, a node's `status` may say that nobody has pledged, or that it has heard from no seat.
 
 ## Clients
 
