@@ -3,12 +3,13 @@
 Each page records one design decision: the problem, every option that was tried with its numbers, and what failed. A folder of the same name has the code of the options that lost.
 A page's figures are those of its day. [The manual](../README.md#manual) has the current ones.
 
-[bugs/](bugs/) has a file for each bug, with its status. [The known issues](../README.md#known-issues) list the open ones, and [leads.md](leads.md) what is only suspected.
+[bugs/](bugs/) has a file for each bug, with its status. [The known issues](../README.md#known-issues) list the open ones, and [leads.md](leads.md) what is only suspected. [Some leads were harmless](leads-that-were-harmless.md).
 
 ## Decisions that stand
 
 ### The rule
 
+- [rule-6-rifts](rule-6-rifts.md): What keeps a town's locals from being diluted by many keys.
 - [rule-6](rule-6.md): The witnesses whom no number of keys outvotes, each mend's gain and cost, and what comes next.
 - [version-6](version-6.md): Freeze version 5 as a copy, and why a network on version 4 passes through it.
 - [rule-5](rule-5.md): A proof by timing admits, and a fitted network may only refuse.
@@ -40,6 +41,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 ### The log
 
+- [operators-word](operators-word.md): An operator's word on destroyed disks ends the stall that they caused.
 - [lapsing-places](lapsing-places.md): Follow a slow decline, and no outage.
 - [restart-in-practice](restart-in-practice.md): How endorsers find each other, and how everybody follows afterwards.
 - [consensus](consensus.md): Simplex for one decision, and a seal after it.

@@ -46,7 +46,7 @@ struct Quarantine {
   Digest nonce;
 };
 
-// See protocol/epoch/held_tickets.h.
+// See protocol/common/signing_rights.h.
 struct HeldTicket {
   PublicKey key;
   Ticket ticket;

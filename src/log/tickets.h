@@ -1,4 +1,4 @@
-// How the log names the one store that may vote for each key. protocol/epoch/held_tickets.h has the store's side.
+// How the log names the one store that may vote for each key. protocol/common/signing_rights.h has the store's side.
 //
 // A key has a slot: its seat if it has one, and otherwise the number of seats plus its place in the roster. The state
 // names a ticket for each slot. That is the last one that a block held for the key, in whichever slot it had then.
