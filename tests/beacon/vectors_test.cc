@@ -1,4 +1,4 @@
-// The beacon's bytes are part of the log, so they are pinned here, and derived a second time from docs/beacon.md with
+// The beacon's bytes are part of the log, so they are pinned here, and derived a second time from spec/beacon.md with
 // libsodium's ristretto255 and textbook formulas.
 #include <gtest/gtest.h>
 #include <sodium.h>
