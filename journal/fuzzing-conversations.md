@@ -39,4 +39,23 @@ The moves were shaped with that crash in mind. We counted how many inputs of the
 
 Four runs under ASan and UBSan, of 60, 50, 17 and 17 minutes on one core each, found nothing in 112,000 conversations. The longest had the moves from before the last change that was kept, and all lacked the last mends. CI runs 500 fixed conversations, and ten seconds of the fuzzer.
 
-It has six relays, so it reaches no block of many pieces of reports and no state of many pages. It leaves out version 4 and TCP.
+## A wave of joins
+
+Six relays never pack a list, so none of the close's newer messages had a true seed. The history now ends with 124 joins, hosted by one of its six nodes. The first leader has another directory and misses some joins, one relay signs a different report for each node, and each round has one collector. The faulty relay packs and signs lists against true or made-up catalogues.
+
+These are the shares of lines that the corpus of `conversation` reaches, by gcov, after the history has been recorded.
+
+| File | The wave alone | With the leader's losses and the double report |
+|---|---|---|
+| `packed_lists.cc`, `tight_set.cc` | 100% | 100% |
+| `block_fetch.cc` | 95% | 99% |
+| `piece_puzzle.cc` | 90% | 96% |
+| `change_supply.cc` | 43% | 96% |
+| `catalogue.cc` | 91% | 91% |
+| `collectors.cc` | 87% | 87% |
+
+A leader with a shorter directory was not enough, since it sets the other joins aside. One that missed all joins had a short list, and so pushed no tight outline.
+
+Under ASan and UBSan, `conversation` then found nothing in 72 minutes and 32,000 inputs, nor `peer` in 53 minutes and 33,000. Each ran for 21 of those minutes on the history as it stands. The wave has about halved their speed.
+
+They reach no state of many pages, and no member that sends its vote only to collectors. They leave out versions 4 and 5, and TCP.
