@@ -448,9 +448,9 @@ A model that wrote none of the product went through all that had been eased sinc
 | It took no late list for attendance, and so excused a node that gave up a sound ticket. | That hid [a bug](bugs/posted-reports-pause-the-log-after-an-outage.md), which is mended for nodes that do not skip. The excuse is gone, and the older one now covers only a node that has skipped. | Its seed, 100588, passes. |
 | The outside check skipped any side with half of the relays after a block with under 70%. | It works out the excused from the blocks, and skips only a side that has 60% with them. | `restart-returns` passes, and catches its 12 planted faults. |
 | It let a verdict go back from any skipped epoch. | Only from one that a quorum is proved to have decided. A store that serves nothing has the same bound. | The same |
-| `back-and-forth` had one storm during a catch-up, for two. | It has both, and the wider one too. | Left to the last check |
+| `back-and-forth` had one storm during a catch-up, for two. | It has both, and the wider one too. | It passes. |
 | `liars-upgrade` no longer held new rules against the run's own start. | It does, and against a launch too. It now plays the switch from 5 to 6. Version 5's six points are [an open bug](bugs/version-5-refuses-honest-towns.md). | It passes. |
-| No run had a handover beside colluders in f seats. | `third-control` has terms of three epochs again. | It passes. |
+| No run had a handover beside colluders in f seats. | `third` has terms of three epochs again in `control`, `crashes` and `partitions`. | Each passed once. |
 | `ThinLines.LoseLittleMore…` had no bound of 41 s, and played only version 4. | It has the bound, on three seeds and on versions 4 and 6. | 23 to 32 s |
 | A clock that was set back could cost a mirror four hours, for three. | Three | It passes. |
 | Refusals could take an eighth of a day's share. | The further hour is kept for large answers. A new test takes one, and then demands the twelfth. | It passes. |
@@ -465,6 +465,7 @@ Each has an expected failure and a line in the known issues.
 | What is eased | The strict form | The bug |
 |---|---|---|
 | The simulator takes a loss of over 40% of the tickets for a pause. `spare_nodes` leaves 60%, and six disks of ten are emptied only on version 4. The promises assume D. | One seed of 200 fails. The sweep counts such seeds, and now demands that the operator's word ends the stall where it is true. Real nodes lose six disks of ten on version 6 with that word. | [Lost disks stop the log](bugs/lost-disks-without-seats-stop-the-log.md). |
+| `false_delta_test` allows two cases 380 MB, where the first has 250. | They take 266 and 319 MB. An expected failure asks for 150. | [A false table](bugs/a-false-table-costs-as-much-as-the-largest.md) |
 | Two assertions on the switch from version 4 | They are the expected failures. | [Going back late](bugs/going-back-late-seats-the-dead.md) |
 | The preview's floor is 102 of 120, for 106. | It gives 103. The expected failure asks for 108. | [Previews miss](bugs/previews-miss-in-wild-worlds.md). |
 
@@ -472,7 +473,7 @@ Each has an expected failure and a line in the known issues.
 
 | What was eased | Why the old form was wrong |
 |---|---|
-| `third` and `stalling` keep their first committee under faults. | A draw after an outage gives their 26% and 30% over f seats, which the promises exclude. |
+| `stalling`, and `third` in its other scenarios, keep their first committee. | A draw after an outage can give their 30% and 26% over f seats, which the promises exclude. Their old form was not run again. |
 | The simulator lets a node without relays drop an old orphan. | It must hold that while it is recent, and its seal for good. The manual promises the block only of keepers. |
 | `rest` plays 13 clusters at once, for 18. | Each has the same faults and bounds. More at once only starves them, which no scenario means to test. |
 | `doctor` only warns of a stopped node's checkpoint that is ahead of the calendar. | A new node of a network that was restarted has the same files, and is sound. It still fails once the node runs. |
@@ -492,11 +493,20 @@ Each has an expected failure and a line in the known issues.
 | `Tickets.StayWithANodeThatStartsAfterTheClose…` demands the opposite of the test that it replaces. | Right: that one asserted the bug. `LeaveAnImageOfTheNodeNoVote` holds the other side. |
 | `a_closed_exit_hop…` visits its own onion under a follower with no list, and no longer after a stop. The test of the decoys went with them. | Looser by that visit, and stricter by the closed hop under a running follower and a stranger's visit. [The leaks](bugs/streams-leave-a-hop-that-has-no-list.md) were worse: a stream that waits harms nobody. |
 | `IndexFile.LosesOnlyTheVolume…` flips two values. | As strict. One flip is now mended, which a new test demands. |
+| `false_delta_test`, `budgets_test`, `lists_test` and `private_tor.py` move their set-up. `skipping_test`, the lab's staller and `plant_bugs.py` follow the code. | As strict. The planted bugs are three more. |
+| A paused seed gives the operator's word where it is true, and must then recover. The checker gives an heir its lost disk's tickets. | Stricter about pauses. The checker still excuses no second vote. A node that fails to ask for the word only stays paused, as before, so scenes must catch that. |
+| `LetTheLogGoOnOnceTheNodes…` is a demand, with 100 recent epochs. | An easier input, and the hard one is a new expected failure. |
+| `Turnover.LeavesASmallTown…`, one seed of `FaultsAdmitNobody` and `a_relay_whose_ipv4_is_dead…` were expected failures. | Stricter, on the same inputs |
+| A standing has 191 bytes for 186, and version 6 has new vectors. | Still exact. The five bytes are a cost of the rule's mends. |
+| `PinsTest` expects `WRONG_CLOCK` if the message names the clock. | Slightly looser: the helper takes the code from the message, so only its callers' checks of the message hold it. |
+| The fuzzers' history ends in a wave of joins, and takes 130 changes an epoch for 2. | Stricter on the kinds of message, since five made-up ones are now true. Its 500 conversations are others. |
+| Version 3's frozen test writes a time over IPv4 by itself. | As strict. Its digests are the same. |
+| The history check gives each cluster cores of its own, and plays 2 or 8 at once, for 4 or 13. | A lighter load, after a failure. But its cause was shown: one cluster's probes held another's cores. Faults and bounds are the same. |
 
 ### A seed that the checker failed wrongly
 
 Seed 101102 broke "Latest", in release 0.5.0 too. A colluder with a sixth of the relays helped to prove an epoch open, which the checker allows beyond 15%. The node then entered a new term, with that proof still under a minute old, and the checker counted only the new committee.
-It now takes a proof for any epoch that the node had open in that time, by the same bar. So it still takes over 15% to pass. The planted bug `word-never-expires` is still caught.
+It now takes a proof for any epoch that the node had open in that time, by the same bar. So it still takes over 15% to pass. The planted bug `word-never-expires` is still caught, and a second model agreed.
 
 ### Whether a released verdict can change unseen
 
