@@ -502,6 +502,8 @@ Each has an expected failure and a line in the known issues.
 | The fuzzers' history ends in a wave of joins, and takes 130 changes an epoch for 2. | Stricter on the kinds of message, since five made-up ones are now true. Its 500 conversations are others. |
 | Version 3's frozen test writes a time over IPv4 by itself. | As strict. Its digests are the same. |
 | The history check gives each cluster cores of its own, and plays 2 or 8 at once, for 4 or 13. | A lighter load, after a failure. But its cause was shown: one cluster's probes held another's cores. Faults and bounds are the same. |
+| The outside check plants an old `latest` only at a node that clients ask. | As strict. The checker must still catch it. |
+| Two tests of `Turnover` replace `GivesATownNoMoreHeirs…`, which was in no release. | Another design of the heirs, with exact counts as before |
 
 ### A seed that the checker failed wrongly
 
