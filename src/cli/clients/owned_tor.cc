@@ -220,6 +220,7 @@ void OwnedTor::let_go() {
   tor_.reset();
   first_circuit_.clear();
   own_streams_.clear();  // The next Tor numbers its streams anew.
+  passed_streams_.clear();
   if (view_) ++changes_;
   view_.reset();
 }
@@ -275,6 +276,7 @@ void OwnedTor::enforce() {
   if (is_new || !serves_only_follower()) close_unlisted_circuits();
   if (is_new && (is_open || is_behind) && tor_->info("status/enough-dir-info") == "0") make_tor_look_again();
   if (hop_ == Hop::kExit && !serves_only_follower()) order_strangers("ATTACHSTREAM {} 0", !is_open);
+  if (!holds_streams) passed_streams_.clear();  // No event would say that they have closed.
 }
 
 // Tor remembers that it could build no path while the hop was closed, until its next consensus or reload. So it gets a
@@ -349,7 +351,8 @@ std::map<std::string, std::string> OwnedTor::waiting_streams() {
 // For each of those that is another program's.
 void OwnedTor::order_strangers(fmt::format_string<const std::string&> command, bool only_to_onions) {
   for (const auto& [id, target] : waiting_streams()) {
-    if (!own_streams_.contains(id) && (!only_to_onions || is_onion(target))) tor_->attempt(fmt::format(command, id));
+    if (own_streams_.contains(id) || (only_to_onions && !is_onion(target))) continue;
+    if (tor_->attempt(fmt::format(command, id))) passed_streams_.insert(id);
   }
 }
 
@@ -357,13 +360,17 @@ void OwnedTor::order_strangers(fmt::format_string<const std::string&> command, b
 void OwnedTor::on_stream(const std::string& event) {
   const std::vector<std::string> words = parts_of(event, " ");
   if (words.size() < 5) return;
-  if (words[2] == "CLOSED") own_streams_.erase(words[1]);
+  if (words[2] == "CLOSED") {
+    own_streams_.erase(words[1]);
+    passed_streams_.erase(words[1]);
+  }
   if (words[2] != "CONTROLLER_WAIT") return;
   const bool is_own = !own_user_.empty() && event.contains(own_user_);
   if (is_own) own_streams_.insert(words[1]);
   const bool needs_no_exit = own_user_.empty() && is_onion(words[4]);
-  // The event may be stale. To attach a stream that has a circuit makes Tor start it over, with another such event.
-  if ((is_own || has_list() || needs_no_exit) && waiting_streams().contains(words[1]))
+  if (!is_own && !has_list() && !needs_no_exit) return;
+  // A later event may be stale. To attach a stream that has a circuit makes Tor start it over, with another such event.
+  if (passed_streams_.insert(words[1]).second || waiting_streams().contains(words[1]))
     tor_->attempt(fmt::format("ATTACHSTREAM {} 0", words[1]));
 }
 

@@ -81,6 +81,7 @@ class OwnedTor {
   bool was_open_ = false;  // Since waiting streams were last closed. A reload sets the hold, and closes none.
   bool predicts_circuits_ = true;
   std::set<std::string> own_streams_;
+  std::set<std::string> passed_streams_;
   std::string first_circuit_;  // Its id.
   SteadyTime next_report_;     // Of a circuit that was built around the list.
 };
