@@ -153,7 +153,7 @@ class TwinTest(unittest.TestCase):
             changed[9] = self.epoch([*lost, *self.GROUP], liars=liars)
             self.assertIn("as without the faults, on average", self.broken(changed))
 
-    def test_new_rules_are_held_against_a_launch_on_them(self) -> None:
+    def test_new_rules_are_held_against_the_start_and_a_launch_on_them(self) -> None:
         def on_new_rules(lost: int) -> Accuracy:
             return self.epoch(lost=range(lost))._replace(rules=5)
 
@@ -161,8 +161,12 @@ class TwinTest(unittest.TestCase):
             findings = compare_with_launch({1: self.epoch(), 5: switched}, {1: launch})
             return self.broken({}, shared={5: switched}) | {each.check for each in findings if not each.holds}
 
-        self.assertFalse(broken(on_new_rules(29), launch=on_new_rules(20)))
-        self.assertEqual(broken(on_new_rules(30), launch=on_new_rules(20)), {"as after a launch on the new rules"})
+        self.assertFalse(broken(on_new_rules(0), launch=on_new_rules(0)))
+        self.assertEqual(broken(on_new_rules(29), launch=on_new_rules(20)), {"as before the faults"})
+        self.assertEqual(
+            broken(on_new_rules(30), launch=on_new_rules(20)),
+            {"as before the faults", "as after a launch on the new rules"},
+        )
         for switched, launch in ((self.epoch(), on_new_rules(0)), (on_new_rules(0), self.epoch())):
             self.assertEqual(broken(switched, launch), {"a launch has the world and rules of the switch"})
 
