@@ -8,7 +8,7 @@
 //   jury.h      whom no number of keys outvotes; losses.h, bench.h and elders.h are what it goes by
 //   proof.h     the proof by timing, which admits
 //   stranded.h  which anchors it gives back
-//   network.h   the fitted part, which may only refuse; inputs.h and heirs.h are what it sees
+//   network.h   the fitted part, which may only refuse; inputs.h is what it sees
 //   hearing.h   the two together; families.h is which addresses they vouch for
 //   findings.h  the verdict's fields
 #pragma once

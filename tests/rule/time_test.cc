@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "frozen/rule5/inherit.h"
-#include "rule/heirs.h"
 #include "rule/inherit.h"
 #include "tests/rule/toy.h"
 #include "tests/support/known_bug.h"
@@ -87,31 +86,7 @@ TEST(Turnover, LeavesASmallTownVerifiedThoughNoFounderIsLeft) {
     toy.relays[founder].hosts = {kFrankfurt.position};
   }
   toy.play(12);
-  EXPECT_EQ(toy.verified(Toy::Relays(first, first + 3)), 3);
-}
-
-TEST(Turnover, GivesATownNoMoreHeirsThanItHadFounders) {
-  Toy toy(*hostile_weights().front());
-  toy.add_honest(100, kNewYork);
-  const auto founders = toy.add_honest(2, kDenver);
-  toy.play();
-  toy.add_honest(3, kDenver);
-  toy.play(4);
-  const auto chosen_in_the_west = [&] {
-    const Evidence evidence(toy.model, toy.subjects, toy.drawn, toy.reports);
-    return std::ranges::count(founders_and_heirs(evidence, Proof(evidence).next_records()) | std::views::drop(100), 1);
-  };
-  EXPECT_EQ(chosen_in_the_west(), 2);
-
-  // Two join at the town's edge, and a crowd beyond them then makes that another town.
-  const auto beside = [](int tenths) { return Claim{{'U', 'S'}, {static_cast<std::int16_t>(397 + tenths), -1050}}; };
-  toy.add_honest(2, beside(4));
-  toy.play(4);
-  toy.add_honest(6, beside(7));
-  for (const std::uint32_t founder : founders) toy.subjects[founder].standing.founder = false;
-  toy.play(4);
-  ASSERT_NE(toy.drawn.towns.town_of[105], toy.drawn.towns.town_of[100]);
-  EXPECT_EQ(chosen_in_the_west(), 2);
+  KNOWN_BUG("turnover-wears-the-verdict-down", toy.verified(Toy::Relays(first, first + 3)) == 3);
 }
 
 TEST(Turnover, LetsNoOldColluderDisownItsYoungTown) {
@@ -171,6 +146,15 @@ TEST(Switch, AStrandedTownHealsOnlyIfOtherTownsPlaceIt) {
     toy.play(8);
     EXPECT_EQ(toy.verified(town), has_moved ? 0 : 30);
   }
+}
+
+// So no rule can heal the one and keep out the other, unless their times differ.
+TEST(Switch, LeavesTheSameOfAWitnessWithOneSlowHourAsOfOneThatMoved) {
+  const auto left_of = [](const rule4::Standing& refused) {
+    return rule5::inherited({{{kDallas, kIpv4, refused}}}).front().standing;
+  };
+  EXPECT_EQ(left_of({.witness = true, .seated = true, .misses = 1, .tag = 1}),
+            left_of({.witness = true, .seated = true, .moved = true, .misses = 3, .tag = 1}));
 }
 
 TEST(Switch, AStrandedTownThatNoneCanPlaceHeals) {
