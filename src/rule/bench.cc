@@ -131,7 +131,7 @@ void Bench::find_rifts() {
 }
 
 // A detour inside a town bereaves a relay too, and the large towns show how common that is in this hour. A town sits
-// if it has four times their median share. Colluders can raise that, but not past one in kCommonJuror.
+// if it has four times their median share. Colluders can raise that, so the caller bounds it.
 std::uint32_t Bench::weight_of_the_bereft() const {
   const std::vector bereft =
       count_witnesses(evidence_, [&](std::uint32_t relay) { return seats_[relay] == Seat::kBereft; });
@@ -141,10 +141,9 @@ std::uint32_t Bench::weight_of_the_bereft() const {
     const std::uint32_t witnesses = towns_[town].witnesses;
     if (witnesses < kLargeTown) continue;
     ++large_towns;
-    weights.insert(weights.end(), witnesses, bereft[town] == 0 ? kStrongJuror : witnesses / (4 * bereft[town]));
+    weights.insert(weights.end(), witnesses, bereft[town] == 0 ? kJurorInRift : witnesses / (4 * bereft[town]));
   }
-  if (large_towns < 3) return kStrongJuror;
-  return std::clamp(scoring::quantile(std::move(weights), 2).value(), kCommonJuror, kStrongJuror);
+  return large_towns < 3 ? kJurorInRift : scoring::quantile(std::move(weights), 2).value();
 }
 
 // Colluders could seat a juror in every town, so a town must have twice the share of the usual one.
@@ -164,7 +163,8 @@ void Bench::open_sittings() {
   const std::uint32_t bereft = weight_of_the_bereft();
   const auto weight_of = [&](std::uint32_t juror) {
     if (seats_[juror] == Seat::kDissenting) return footings_[juror].gap < kWideGap ? kWeakJuror : kStrongJuror;
-    return town(juror).has_rift && seats_[juror] != Seat::kUneasy ? kJurorInRift : bereft;
+    if (town(juror).has_rift && seats_[juror] != Seat::kUneasy) return std::clamp(bereft, kStrongJuror, kJurorInRift);
+    return std::clamp(bereft, kCommonJuror, kStrongJuror);
   };
   std::vector<std::uint64_t> jurors(towns_.size());
   std::vector<std::uint64_t> weights(towns_.size());

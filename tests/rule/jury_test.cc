@@ -111,6 +111,41 @@ TEST_F(Movers, AreNotPlacedByQuickRoutesOnceTheirTownHasLostThem) {
   EXPECT_EQ(most_verified(), 0);
 }
 
+// Nobody attacks. About one relay in a hundred begins to reach half of its town by a detour, in every large town.
+TEST(Detours, ThatAreCommonAndPartialDoNotRefuseALargeRemoteTown) {
+  Toy toy(*hostile_weights().front());
+  for (const Claim& hub : {kNewYork, kAshburn, kDallas, kDenver}) toy.add_honest(600, hub);
+  const auto town = toy.add_honest(400, kAthens);
+  for (std::int16_t latitude = 330; latitude < 450; latitude += 20)
+    toy.add_honest(12, {kDallas.country, {latitude, -920}});
+  toy.play(3);
+  toy.tamper = [&](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    const auto has_detour = [](std::uint32_t relay) { return relay < 2800 && relay % (relay < 2400 ? 67 : 134) == 0; };
+    const bool is_local = toy.subjects[from].claim == toy.subjects[to].claim;
+    const bool is_slow = is_local && (has_detour(from) || has_detour(to)) && (from + to) % 2 == 1;
+    return is_slow ? RoundTrip::of(time.time() + Milliseconds{25}) : time;
+  };
+  toy.play();
+  EXPECT_GE(toy.verified(town), 390);
+}
+
+// The reports are those of Movers.GainNothingByAHundredKeysForEachLocal, but the three are at fault, and nobody moves.
+TEST(Detours, ThatAreRareAndPartialDoNotRefuseARemoteTown) {
+  Toy toy(*hostile_weights().front());
+  for (const Claim& hub : {kNewYork, kAshburn, kDallas, kDenver}) toy.add_honest(500, hub);
+  const auto faulty = toy.add_honest(3, kAthens);
+  const auto spared = toy.add_honest(180, kAthens);
+  const auto others = toy.add_honest(120, kAthens);
+  toy.play(4);
+  toy.tamper = [&](std::uint32_t from, std::uint32_t to, RoundTrip time) {
+    const auto [low, high] = std::minmax(from, to);
+    const bool is_slow = low >= faulty.front() && low <= faulty.back() && high >= others.front();
+    return is_slow ? RoundTrip::of(time.time() + Milliseconds{25}) : time;
+  };
+  toy.play();
+  KNOWN_BUG("a-few-liars-refuse-a-thin-town", toy.verified(spared) == 180);
+}
+
 // The twin has no mover: the colluders are the four, and a friend in twenty-five does as they do in every other town.
 TEST_F(Movers, GainNothingByJurorsThatFriendsPlayInEveryTown) {
   for (const Claim& hub : {kNewYork, kAshburn, kDallas, kDenver}) add(20, hub, Role::kDetoured);
