@@ -23,7 +23,7 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 
 ## The rule
 
-[rule-6.md](rule-6.md) has its next steps. Beyond those, nobody has played a garrison that joins during the week of notice, and so is among the elders at the switch.
+[rule-6.md](rule-6.md) has its next steps. Beyond those, movers in the next towns can make a town's locals look changed, which unseats them as jurors. That worked in a toy world, and not on measured routes.
 
 ## Never tried
 

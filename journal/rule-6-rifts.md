@@ -34,3 +34,24 @@ And a bearing need be only three fifths of the usual one and a third of the best
 ## The price
 
 Movers who pad their delays are jurors too. A few of them in Warsaw are the twin of a few locals among 500 movers, so all of Warsaw is refused while they are away. That is why padding shuttlers now cost the honest about two points more.
+
+A model then showed that faults open rifts too. So a rift's weight now falls from 250 to 90 as bereft jurors become common in the large towns.
+
+## On unseen seeds
+
+These are from 9700000, before that last change. Nothing was kept that they led to.
+
+| Cases | Before | After |
+|---|---|---|
+| Shuttlers who hide by silence, 5 seeds | 98.0 / 12.7, and 31 at worst | 97.7 / 3.8, and 6 at worst |
+| Shuttlers who pad | 96.9 / 0.7 | 96.6 / 0.7 |
+| Feigned detours, at 25 keys for each local | 97.3 / 55.2 | 97.1 / 2.2 |
+| Slander, at 100 keys for each local | 98.1 / 17.2 | 98.2 / 14.3 |
+| `usual`, 28 cases | 96.4 / 0.8 | 96.4 / 0.8 |
+| Wild worlds, 28 cases | 94.6 / 2.9 | 94.6 / 2.9 |
+| `hard`, `sly` and `running`, 74 cases | 96.6 / 0.6 | 96.5 / 0.6 |
+
+## One network, again
+
+We played [the single network](rule-6-one-network.md) behind a draft of this proof, on seeds from 9200. It was as good in `usual` and in wild worlds, and better against slandering founders and feigned jurors.
+But it accepted 2.4% in `hard` for 1.3%, with 84% in one `ringed-hub`, and still admits the 150 who leave Lisbon. So the weights stay, and no one command repeats them.

@@ -98,6 +98,14 @@ TEST_P(ThinTowns, ProveNoFarNewcomersOnTheWordOfAGarrison) {
   EXPECT_LE(most_proved_from_afar(add(0, 2), 4), kMostProved);
 }
 
+// As is one that was there at the switch. In the twin the newcomers are honest, and the few who find them slow collude.
+TEST_P(ThinTowns, ProveNoFarNewcomersOnTheWordOfAGarrisonThatIsAsOldAsTheLocals) {
+  add(2, 5);
+  settle(3);
+  const double proved = most_proved_from_afar(add(0, 2), 4);
+  KNOWN_BUG("version-5-believes-escorts", proved <= kMostProved);
+}
+
 INSTANTIATE_TEST_SUITE_P(Hiding, ThinTowns, testing::Bool());
 
 }  // namespace
