@@ -36,6 +36,7 @@ struct Context {
   bool takes_attendance() const { return state.takes_attendance(); }
   bool has_cofactored_reports() const { return takes_attendance(); }  // See batch.h.
   bool floods_tables() const { return takes_attendance(); }
+  bool takes_ipv6_alone() const { return state.rules >= kFirstRulesWithIpv6Alone; }
   bool is_retired() const { return state.rules < kOldestRules; }
   bool has_short_tags() const { return rules != nullptr && rules->has_short_tags; }
   bool has_old_form() const { return !has_tickets(); }  // Of its block, as under versions 1 and 2 of the rules.

@@ -14,6 +14,10 @@ Measurements measurements_of(const Context& context, const Body& body) {
     if (read.signal_under(context.state.rules) == RuleVersion{1} && context.state.rules != RuleVersion{1}) {
       std::ranges::replace_if(read.round_trips, &RoundTrip::is_ipv4_only, RoundTrip{RoundTrip::kSlowest});
     }
+    // In two bytes, odd values too mean that only IPv4 answered.
+    if (!read.is_short && context.takes_ipv6_alone()) {
+      for (RoundTrip& time : read.round_trips) time.units += time.is_ipv6_only() ? 1 : 0;
+    }
     std::ranges::copy(read.round_trips, measurements.begin() + context.schedule.first[report.slot]);
   });
   return measurements;

@@ -13,6 +13,9 @@ SignedBytes well_formed_report(const Context& context, const Part& part) {
   require(context.takes_reports(), "this epoch takes no reports");
   require(report.body.epoch == context.epoch(), "the report is for another epoch");
   require(!report.body.is_short || !context.has_old_form(), "this epoch takes no one-byte round trips");
+  require(!report.body.is_short || context.takes_ipv6_alone() ||
+              std::ranges::none_of(report.body.round_trips, &RoundTrip::is_ipv6_only),
+          "the report marks a round trip that it does not have");
   require(relay.value == part.slot && relay.value < context.state.roster.size(), "the report's relay is wrong");
   require(report.body.round_trips.size() == context.schedule.partners_of(relay).size(),
           "the report does not have one entry for each scheduled partner");

@@ -32,9 +32,9 @@ std::uint8_t byte_of(RoundTrip time) {
   return above > 1 && units - kScale[above - 1] <= kScale[above] - units ? above - 1 : above;
 }
 
-RoundTrip time_of(std::uint8_t byte, bool is_ipv4_only) {
-  const RoundTrip time{kScale[byte]};
-  return is_ipv4_only ? RoundTrip::over_ipv4_only(time.time()) : time;
+RoundTrip marked_time_of(std::uint8_t byte, bool is_ipv6_only) {
+  const Microseconds time = RoundTrip{kScale[byte]}.time();
+  return is_ipv6_only ? RoundTrip::over_ipv6_only(time) : RoundTrip::over_ipv4_only(time);
 }
 
 RuleVersion with_pledge_bit(const Report& report) {
@@ -53,19 +53,22 @@ Report read_report_head(Reader& reader) {
 
 }  // namespace
 
-RoundTrip in_one_byte(RoundTrip exact) { return time_of(byte_of(exact), exact.is_ipv4_only()); }
+RoundTrip in_one_byte(RoundTrip exact) {
+  const std::uint8_t byte = byte_of(exact);
+  return exact.is_ipv4_only() ? marked_time_of(byte, exact.is_ipv6_only()) : RoundTrip{kScale[byte]};
+}
 
 void Report::write(Writer& writer) const {
   writer.put_all(epoch, relay.value | (is_short ? kShortReport : 0), with_pledge_bit(*this));
   if (!is_short) return writer.put(round_trips);
   Bytes bytes;
-  Bitmap ipv4_only;
+  Bitmap marks;
   for (const RoundTrip exact : round_trips) {
     const RoundTrip rounded = in_one_byte(exact);
-    if (rounded.is_ipv4_only()) ipv4_only.add(bytes.size());
+    if (rounded.is_ipv4_only()) marks.add(bytes.size() + (rounded.is_ipv6_only() ? round_trips.size() : 0));
     bytes.push_back(byte_of(rounded));
   }
-  writer.put_all(bytes, ipv4_only);
+  writer.put_all(bytes, marks);
 }
 
 RuleVersion Report::signal_under(RuleVersion rules) const {
@@ -84,13 +87,15 @@ Report Report::read(Reader& reader) {
     return report;
   }
   const ByteView bytes = reader.raw(reader.count());
-  const auto ipv4_only = reader.get<Bitmap>();
-  require(ipv4_only.bound() <= bytes.size(), "the report marks a round trip that it does not have");
+  const auto marks = reader.get<Bitmap>();
+  require(marks.bound() <= 2 * bytes.size(), "the report marks a round trip that it does not have");
   report.round_trips.reserve(bytes.size());
   for (const std::uint8_t byte : bytes) report.round_trips.push_back({kScale[byte]});
-  for (const std::uint32_t at : ipv4_only.members()) {
-    report.round_trips[at] = time_of(bytes[at], true);
-    require(bytes[at] > 0 && report.round_trips[at].is_ipv4_only(), "a time over IPv4 alone is out of range");
+  for (const std::uint32_t mark : marks.members()) {
+    const std::size_t at = mark % bytes.size();
+    require(!report.round_trips[at].is_ipv4_only(), "the report marks a round trip twice");
+    report.round_trips[at] = marked_time_of(bytes[at], mark != at);
+    require(bytes[at] > 0 && report.round_trips[at].is_ipv4_only(), "a time over one family alone is out of range");
   }
   return report;
 }

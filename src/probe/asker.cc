@@ -6,7 +6,7 @@ namespace driftway {
 namespace {
 
 // The longest time that a report can mark so. Light in fibre crosses the globe in less, so it rules out no place.
-constexpr Microseconds kSlowestOverIpv4Only{322'560};
+constexpr Microseconds kSlowestMarked{322'560};
 
 Timetable::Window window_for_questions(const ProbePlan& plan, FineTime now) {
   const FineTime starts = std::max<FineTime>(plan.starts, now);
@@ -24,6 +24,7 @@ Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Paci
              const Digest& entropy, ProbeCounts& counts)
     : pairs_(pairs),
       counts_(counts),
+      tells_ipv6_alone_(plan.tells_ipv6_alone),
       ends_(plan.ends),
       overtime_ends_(plan.ends + plan.overtime),
       timetable_(pairs, window_for_questions(plan, now), pacing, entropy, counts),
@@ -157,25 +158,27 @@ std::vector<Families> Asker::connected_tasks() const {
   return connected;
 }
 
-// The slowest address stands for the relay, since clients may use any. Only IPv6 may be left out, or a liar with a
-// machine at each address could choose the nearer for each partner.
+// The slowest address stands for the relay, since clients may use any. If one is silent the time says which, or a liar
+// with a machine at each address could choose the nearer for each partner.
 RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<Families>& connected) const {
   const PairRecord& record = records_[pair];
   if (record.asked < kLeastSamplesIfShort || shortfall_.is_starved || shortfall_.is_spoiled) return {};
   const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least();
   if (slowest != Nanoseconds::max()) return RoundTrip::of(std::chrono::ceil<Microseconds>(slowest));
+  RoundTrip without_ipv4{RoundTrip::kNoAnswer};
   for (std::size_t place = 0; place < record.samples.size(); ++place) {
     const PairRecord::Samples& samples = record.samples[place];
-    if (family_of(pairs_[pair].endpoints[place].ip) != kIpv4 || samples.answered == 0) continue;
-    return RoundTrip::over_ipv4_only(std::min(std::chrono::ceil<Microseconds>(samples.least()), kSlowestOverIpv4Only));
+    if (samples.answered == 0) continue;
+    const Microseconds time = std::min(std::chrono::ceil<Microseconds>(samples.least()), kSlowestMarked);
+    if (family_of(pairs_[pair].endpoints[place].ip) == kIpv4) return RoundTrip::over_ipv4_only(time);
+    if (tells_ipv6_alone_) without_ipv4 = RoundTrip::over_ipv6_only(time);
   }
   const ByFamily<Endpoint>& endpoints = pairs_[pair].endpoints;
   const Families needed = endpoints.size() == 1 ? family_of(endpoints.front().ip) : kIpv4;
   if ((connected[pairs_[pair].task] & needed) == 0) return {};
   // Many NATs do not turn a packet back to where it came from. But a dead address gets no answers from outside either.
   const auto sibling = hosted_.find(pairs_[pair].remote);
-  return sibling != hosted_.end() && (connected[sibling->second] & needed) != 0 ? RoundTrip::of({})
-                                                                                : RoundTrip{RoundTrip::kNoAnswer};
+  return sibling != hosted_.end() && (connected[sibling->second] & needed) != 0 ? RoundTrip::of({}) : without_ipv4;
 }
 
 // In a short window, a far partner's samples could all still be on their way.

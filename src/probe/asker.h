@@ -66,6 +66,7 @@ class Asker {
 
   std::span<const ProbePair> pairs_;
   ProbeCounts& counts_;
+  bool tells_ipv6_alone_;
   std::map<RelayIndex, std::size_t> hosted_;  // Their tasks.
   FineTime ends_;
   FineTime overtime_ends_;

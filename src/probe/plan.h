@@ -29,8 +29,9 @@ struct ProbePlan {
   SteadyTime starts;
   SteadyTime ends;
   std::vector<ProbeTask> tasks;
-  Milliseconds overtime{};     // How long after `ends` a node that has lost time may go on.
-  bool shortens_last = false;  // The last plan goes on with its samples, and only takes these earlier ends.
+  Milliseconds overtime{};        // How long after `ends` a node that has lost time may go on.
+  bool shortens_last = false;     // The last plan goes on with its samples, and only takes these earlier ends.
+  bool tells_ipv6_alone = false;  // Otherwise a partner that answers only over IPv6 is silent.
 };
 
 struct RelayResults {

@@ -10,6 +10,7 @@ namespace driftway {
 using RuleVersion = Number<struct RuleVersionTag, std::uint16_t>;
 inline constexpr RuleVersion kNewestRules{6};
 inline constexpr RuleVersion kFirstRulesWithAttendance{5};
+inline constexpr RuleVersion kFirstRulesWithIpv6Alone{6};  // See RoundTrip::over_ipv6_only.
 
 struct Upgrade {
   RuleVersion version;

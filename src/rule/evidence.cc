@@ -4,6 +4,7 @@
 
 #include "audit/pairs.h"
 #include "base/parallel.h"
+#include "rule/dead_ipv4.h"
 
 namespace driftway::rule6 {
 namespace {
@@ -18,17 +19,25 @@ Evidence::Evidence(std::shared_ptr<const Docket> prepared, const Measurements& r
     : docket_(std::move(prepared)), times_(reports.size()), traits_(map_indices(size(), [&](std::uint32_t relay) {
         const Subject& subject = subjects[relay];
         const bool is_gone = record(relay).absence >= 7 * kDay || (subject.is_unlisted && subject.is_dormant);
-        return Traits{.families = subject.families,
-                      .is_witness = record(relay).witness,
+        return Traits{.is_witness = record(relay).witness,
                       .is_unlisted = subject.is_unlisted,
                       .counts_as_witness = record(relay).witness && !is_gone};
       })) {
   const Schedule& schedule = draw.schedule;
   const Measurements theirs = incoming(schedule, reports);
+  const std::vector<Families> live = live_families(subjects, schedule, theirs);
+  const std::vector listed = map_indices(size(), [&](std::uint32_t relay) { return subjects[relay].families; });
+  const auto heard = [&](RoundTrip report, std::uint32_t by, std::uint32_t of) {
+    return over_live_families(report, listed[by], listed[of], live[of]);
+  };
   for_each_index(size(), [&](std::uint32_t relay) {
+    traits_[relay].families = live[relay];
     const std::uint32_t first = schedule.first[relay];
-    for (std::uint32_t entry = first; entry < schedule.first[relay + 1]; ++entry)
-      times_[first + docket.places[entry]] = {theirs[entry], reports[entry]};
+    for (std::uint32_t entry = first; entry < schedule.first[relay + 1]; ++entry) {
+      const std::uint32_t partner = schedule.partners[entry].value;
+      times_[first + docket.places[entry]] = {heard(theirs[entry], partner, relay),
+                                              heard(reports[entry], relay, partner)};
+    }
   });
   const std::vector bars = map_indices(size(), [&](std::uint32_t relay) { return find_bar(relay); });
   for (std::uint32_t relay = 0; relay < size(); ++relay) impose(relay, bars[relay]);
@@ -46,14 +55,13 @@ void Evidence::impose(std::uint32_t relay, std::optional<Reason> bar) {
 void Evidence::bar_rare_families() {
   std::vector<std::int64_t> leads(draw.towns.size());
   for (std::uint32_t relay = 0; relay < size(); ++relay) {
-    const Families families = subjects[relay].families;
-    if (counts_as_witness(relay) && families != kIpv6)
-      leads[town_of(relay)] += families != kIpv4 && may_speak(relay) ? 3 : -1;
+    if (counts_as_witness(relay) && families(relay) != kIpv6)
+      leads[town_of(relay)] += families(relay) != kIpv4 && may_speak(relay) ? 3 : -1;
   }
   const std::int64_t around = chord_squared(Kilometres{2 * kNextTownKm});
   std::vector<std::optional<bool>> is_rare(draw.towns.size());
   for (std::uint32_t relay = 0; relay < size(); ++relay) {
-    if (subjects[relay].families != kIpv6 || traits_[relay].bar) continue;
+    if (families(relay) != kIpv6 || traits_[relay].bar) continue;
     const std::uint32_t own = town_of(relay);
     if (!is_rare[own]) {
       std::int64_t lead = 0;

@@ -84,7 +84,7 @@ class Evidence {
   std::optional<Reason> bar(std::uint32_t relay) const { return traits_[relay].bar; }
   bool is_witness(std::uint32_t relay) const { return traits_[relay].is_witness; }
   bool may_speak(std::uint32_t relay) const { return traits_[relay].may_speak; }
-  Families families(std::uint32_t relay) const { return traits_[relay].families; }
+  Families families(std::uint32_t relay) const { return traits_[relay].families; }  // See dead_ipv4.h.
   // Present or not. One that has been gone for a week does not, nor one whose room in the directory another has taken.
   bool counts_as_witness(std::uint32_t relay) const { return traits_[relay].counts_as_witness; }
   bool is_absent(std::uint32_t relay) const { return bar(relay) == Reason::kOffline || traits_[relay].is_unlisted; }

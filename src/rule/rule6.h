@@ -3,7 +3,7 @@
 //
 //   draw.h      who times whom
 //   docket.h    what is known of each pair before the reports
-//   evidence.h  the reports, and who is offline or rejected
+//   evidence.h  the reports, and who is offline or rejected; dead_ipv4.h is on which addresses
 //   dissent.h   who is at odds with its town; bearings.h is what other towns say of that
 //   jury.h      whom no number of keys outvotes; losses.h, bench.h and elders.h are what it goes by
 //   proof.h     the proof by timing, which admits

@@ -3,7 +3,7 @@
 import re
 import unittest
 
-from known_bugs import known_bug, promise
+from known_bugs import promise
 from network import NetworkTest, need, run, until
 
 
@@ -33,7 +33,6 @@ class ProbesTest(NetworkTest):
     def test_a_dead_neighbour_holds_up_no_probe_over_ipv6(self):
         self.check_dead_neighbour("fd00:{k}::1", "ipv6")
 
-    @known_bug("dead-ipv4-hides-working-ipv6")
     def test_a_relay_whose_ipv4_is_dead_is_verified_over_ipv6(self):
         loser, *others = [self.machine(1, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(8)]
         self.launch(0, epoch_seconds=4)

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "frozen/rule_book/rule_book.h"
+#include "log/judging.h"
 #include "log/piece_range.h"
 #include "tests/log/chain.h"
 
@@ -94,6 +95,28 @@ TEST(Forms, Version2TakesNoPartOfTheNewForm) {
                Invalid);
   EXPECT_THROW(check_part(*chain.context, Section::kLists, chain.sign(chain.seat_key(0), Purpose::kList, 0, List{})),
                Invalid);
+}
+
+TEST(Forms, OnlyAShortReportUnderVersion6SaysThatOnlyIpv6Answered) {
+  const RoundTrip marked = in_one_byte(RoundTrip::over_ipv6_only(Milliseconds{30}));
+  for (const RuleVersion version : {RuleVersion{4}, RuleVersion{5}, RuleVersion{6}}) {
+    Chain chain(small_genesis(4, 4, version));
+    chain.close();
+    for (const bool is_short : {false, true}) {
+      auto report = body_of<Report>(chain.report(0, Microseconds{900}, version).bytes);
+      report.is_short = is_short;
+      report.round_trips.front() = marked;
+      Body body;
+      const Part& part = body[Section::kReports].emplace_back(chain.sign(key_of(0), Purpose::kReport, 0, report));
+      if (is_short && version < RuleVersion{6}) {
+        EXPECT_THROW(check_part(*chain.context, Section::kReports, part), Invalid);
+        continue;
+      }
+      check_part(*chain.context, Section::kReports, part);
+      const bool is_rounded = !is_short && version == RuleVersion{6};
+      EXPECT_EQ(measurements_of(*chain.context, body).front().units, marked.units + (is_rounded ? 1 : 0));
+    }
+  }
 }
 
 TEST(Forms, AProvenFindingIsEncodedAsOneThatOlderClientsRead) {

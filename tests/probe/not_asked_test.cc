@@ -113,6 +113,19 @@ TEST(BrokenIpv6, LeavesARelayItsTimesOverIpv4) {
   }
 }
 
+TEST(DeadIpv4, LeavesARelayItsTimesOverIpv6IfThePlanSaysSo) {
+  ProbePlan plan = half_dual_stack(plan_of({0}, relays_from(1000, 40)));
+  plan.tells_ipv6_alone = true;
+  Exchange exchange(plan, half_dual_stack(plan_of(relays_from(1000, 40), {0})));
+  exchange.round_trip = [&](const Probe& probe) {
+    const bool is_answered = exchange.asked.back().family == kIpv6 || probe.answerer.value % 2 == 0;
+    return is_answered ? std::optional(Milliseconds{30}) : std::nullopt;
+  };
+  exchange.run();
+  EXPECT_EQ(exchange.count(kTrue), 20);
+  EXPECT_EQ(exchange.count(RoundTrip::over_ipv6_only(Milliseconds{30})), 20);
+}
+
 TEST(BrokenIpv6, TurnsNoSlowAnswerIntoSilence) {
   for (const Milliseconds time : {Milliseconds{326}, Milliseconds{340}, Milliseconds{1400}}) {
     ProbePlan plan = half_dual_stack(plan_of({0}, relays_from(1000, 40)));

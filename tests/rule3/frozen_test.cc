@@ -110,7 +110,9 @@ class Chronicle {
     if (from.trouble == Trouble::kSlanders && is_rival) time += Milliseconds{40};
     const bool lacks_ipv6 = (from.trouble == Trouble::kBrokenIpv6 || to.trouble == Trouble::kBrokenIpv6) &&
                             (subjects_[relay].families & subjects_[partner].families & kIpv6) != 0;
-    return lacks_ipv6 ? RoundTrip::over_ipv4_only(time) : RoundTrip::of(time);
+    if (!lacks_ipv6) return RoundTrip::of(time);
+    const int marked = RoundTrip::kIpv4Only + (RoundTrip::of(time).units + 1) / 2;  // As that release's nodes did.
+    return {marked < RoundTrip::kSlowest ? static_cast<std::uint16_t>(marked) : RoundTrip::kNoAnswer};
   }
 
   const LatencyModel model_ = AuditParameters::built_in().model;

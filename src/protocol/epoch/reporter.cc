@@ -104,7 +104,9 @@ bool Reporter::has_every_report() const {
 }
 
 ProbePlan Reporter::plan_of(SteadyTime starts, SteadyTime ends) const {
-  return {context_.network->id, context_.epoch(), starts, ends, probe_tasks(context_, roles_)};
+  ProbePlan plan{context_.network->id, context_.epoch(), starts, ends, probe_tasks(context_, roles_)};
+  plan.tells_ipv6_alone = context_.takes_ipv6_alone();
+  return plan;
 }
 
 void Reporter::shorten_plan() {
