@@ -4,7 +4,7 @@
 
 namespace driftway::rule6 {
 
-// It takes two thirds of the partners who could tell, so colluders can neither bring it about nor prevent it.
+// It takes two thirds of all who asked it over IPv4, so colluders can neither bring it about nor prevent it.
 std::vector<Families> live_families(std::span<const Subject> subjects, const Schedule& schedule,
                                     const Measurements& theirs) {
   constexpr Families kBoth = kIpv4 | kIpv6;
@@ -15,7 +15,8 @@ std::vector<Families> live_families(std::span<const Subject> subjects, const Sch
     int lead = 0;
     for (std::size_t column = 0; const RelayIndex partner : schedule.partners_of({relay})) {
       const RoundTrip report = reports[column++];
-      if (report.asked() && subjects[partner.value].families == kBoth) lead += report.is_ipv6_only() ? 1 : -2;
+      if (report.asked() && subjects[partner.value].families != kIpv6)
+        lead += report.is_ipv6_only() || !report.answered() ? 1 : -2;
     }
     return lead > 0 ? kIpv6 : kBoth;
   });
