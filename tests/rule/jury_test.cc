@@ -129,7 +129,7 @@ TEST(Detours, ThatAreCommonAndPartialDoNotRefuseALargeRemoteTown) {
   EXPECT_GE(toy.verified(town), 390);
 }
 
-// The reports are those of Movers.GainNothingByAHundredKeysForEachLocal, but the three are at fault, and nobody moves.
+// The town's reports are those of Movers.GainNothingByAHundredKeysForEachLocal, but nobody moves.
 TEST(Detours, ThatAreRareAndPartialDoNotRefuseARemoteTown) {
   Toy toy(*hostile_weights().front());
   for (const Claim& hub : {kNewYork, kAshburn, kDallas, kDenver}) toy.add_honest(500, hub);
