@@ -8,13 +8,14 @@
 set -euo pipefail
 programs=$1 addresses=$2 index=$3 first_close=$4 data=$5 records=$6
 shift 6
-(($# > 0)) || set -- --relays 30000 --members 230 --epochs 9 --epoch-seconds 90 --late-in 4,5,6,7,8,9 \
-  --two-reports --stall --kill-at 1 --faults-from 6 --faults-until 7 --joins-in 8,9
+(($# > 0)) || set -- --relays 30000 --members 230 --epochs 9 --epoch-seconds 90 --term-epochs 24 \
+  --late-in 4,5,6,7,8,9 --two-reports --stall --kill-at 1 --faults-from 6 --faults-until 7 --joins-in 8,9
 
 mkdir -p "$data"
 [[ -e $data/plan.json ]] ||
   LD_LIBRARY_PATH=$programs "$programs/driftway-lab" plan --addresses "$addresses" --first-close "$first_close" \
-    --out "$data/plan.json" --family spread --seed 2 --term-epochs 24 --warm-up-seconds 30 --calibration-seconds 15 \
+    --out "$data/plan.json" --family spread --seed 2 --warm-up-seconds 30 --calibration-seconds 15 \
     --worker-threads 1 --line-mbit 10 --relays-per-line 1000 --time-sheets --without-probes --absent-share 0.03 \
     --late-before-seconds 7 --kill-share 0.05 --least-verified 0.9 "$@"
-RECORDERS=0 LINGER_SECONDS=10 exec "$(dirname "$0")/machine.sh" "$programs" "$data/plan.json" "$index" "$data" "$records"
+export RECORDERS=${RECORDERS:-0} LINGER_SECONDS=${LINGER_SECONDS:-10}
+exec "$(dirname "$0")/machine.sh" "$programs" "$data/plan.json" "$index" "$data" "$records"
