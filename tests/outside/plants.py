@@ -99,8 +99,11 @@ def lose_a_block(record: Record) -> None:
 
 
 def serve_an_old_latest_after_a_restart(record: Record) -> None:
-    start = record.noted("start")[-1]
-    first, *later = (each for each in answers(record, "/latest") if each.node == start.nodes[0])
+    """Of a node that clients ask, which a second machine is not."""
+    latest = list(answers(record, "/latest"))
+    asked = {each.node for each in latest}
+    start = next(each for each in reversed(record.noted("start")) if each.nodes[0] in asked)
+    first, *later = (each for each in latest if each.node == start.nodes[0])
     exchange = next(each for each in later if each.sent > start.start)
     exchange.body = edited(first.body, age_ms=round(exchange.got * 1000) - json.loads(first.body)["closed_at_ms"])
 
