@@ -327,3 +327,39 @@ Two models that had never seen the project each read the manual alone, and then 
 ## Version 6 and the new close
 
 **The question:** do all three rounds of `release-check` pass on the new close and version 6, beside 0.5.0? Earlier failures were put down to load, and that was never shown. So each round gets a rented machine of 32 cores that does nothing else.
+A model that wrote none of the product ran them on b8930f57 with seed 1. **All three failed, but none showed a new fault of the nodes.** No run showed a fork, a second verdict or a lost `saved`. The records show version 6, and the switch from 5 beside 0.5.0.
+
+| Round | Part | Result |
+|---|---|---|
+| `short` | The 14 outside scenarios | **Failed** in two ways. [The checker lacked a clause of version 6](bugs/the-outside-check-lacks-version-6s-complete.md). And eight scenarios lost honest relays in a calm epoch, 65 in all, each in epoch 2, 4 or 5. All 73 plants were caught. |
+| | Four runs of the campaign | **`third-power_cuts` failed,** since no epoch was whole. |
+| | The sweep and the models | Passed |
+| `full` | `full-everything` | Passed. Whole epochs verified 98.05 to 98.73%, and none accepted a false claim. A verdict with a quorum took at most 2.5 s. |
+| | The sweep of 2,512 seeds | **Seed 101102 failed** Latest, as it does on 0.5.0. A colluder with one of four seats helped a node to a proof, which the checker allowed until a handover 27 ms old. 2fd26375 mends the checker. |
+| | The deep models | Passed |
+| `rest` | 26 runs of the campaign | **Four failed.** `third-lost_disks`, `-slow_disks` and `-wild_clocks` waited in vain for a whole epoch. In `liars-recovery` two emptied nodes took 26 s to catch up and had 13, so the log paused for their tickets. |
+
+### The checks starved themselves
+
+Nothing else ran there, and almost no time was stolen. But all clusters close in the same second, and probes run at real-time priority. The `liars` sealed in 0.5 s and began to probe, which left the cores no idle time for nine seconds.
+A `third` cluster needs a second, so it stood still at whatever step it had reached, and sealed after 8 to 11 s. The outside scenarios all get their first verdict in one second too. One block was then judged in 2 ms on one node, and in 2.7 s on another.
+
+The controls ran on machines of eight cores, each once unless a number is given. The hosts of some took much of their time back, which is stated as a share of the busy time since each machine's start.
+
+| Code | Run | Cores for each | Result |
+|---|---|---|---|
+| b8930f57 | The five runs of the campaign that had failed | 4 or more | Passed |
+| b8930f57 | The eight outside scenarios that had failed | 2 | Passed |
+| 0.5.0 | Two `liars` and two `third`, crowded as in `short` | 2, shared | **Failed** likewise, and worse. 29% was stolen. |
+| 9c554523 | Those of `short`, each on cores of its own | 2 | **All four failed.** 43% was stolen, so this does not show that two are too few. |
+| 9c554523 | `liars-everything`, `-recovery`, `third-control`, `-power_cuts`, `-lost_disks`, `-slow_disks`, `-wild_clocks` | 4 of its own | Passed |
+| 9c554523 | `liars-upgrade` and `third-partitions`, three times | 4 of its own | Passed twice. **Both failed** once, in the same minutes, on a machine with 40% stolen. |
+| 9c554523 | The 14 outside scenarios and `back-and-forth` | 2 | **Two failed.** `restart` had a late epoch 2, on cores with no idle time and 29% stolen, and passed with four. `pledges` is below. |
+
+So [each run of the campaign now has four cores of its own](bugs/the-campaign-starves-its-own-clusters.md). No limit, seed or scenario changed. The rounds have not run whole in that form, and their minutes are estimates.
+**The outside part of `short` is still overbooked,** with 14 scenarios on 20 cores. With two each, one scenario of 23 was still starved.
+
+### What 9c554523 showed besides
+
+- **`pledges` failed five times of five,** since no orphan named the doubles' tickets. It had passed on b8930f57. From 9c0d382a on, members leave out a new store's tickets and reports whenever the pledges are too few without them. So the scenario cannot reach its moment, and must change.
+- **The checker's test of itself crashed** on one record, whose last start was that of a second machine. That plant now takes a node that clients ask. On that record it then caught 36 of 37: it missed the misprinted export, and we did not trace why. Another record of the same code gave all 37.
