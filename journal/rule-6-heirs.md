@@ -9,7 +9,7 @@ Models made, measured and attacked all of this, on the RIPE Atlas anchors' route
 
 | Rule | Successors in data centres | Far newcomers in a ring of towns around lying founders | Far keys added after the honest founders left | Keys that earned a place, and then moved far away |
 |---|---|---|---|---|
-| No heirs | 22 to 25% | 0 of 48 | 0 of 24 | 0 of 24 |
+| No heirs | 22 to 32% | 0 of 48 | 0 of 24 | 0 of 24 |
 | Any witness can be an heir | 88 to 94% | 21 of 48 | 24 of 24 | 24 of 24 |
 | Only one whom a founder found quick, and only at that founder's claim | 88 to 94% | 0 of 48 | 0 of 24 | 24 of 24 |
 

@@ -39,7 +39,7 @@ A model then showed that faults open rifts too. So a rift's weight now falls fro
 
 ## On unseen seeds
 
-These are from 9700000, before that last change. Nothing was kept that they led to.
+These are from 9700000. Nothing was kept that they led to.
 
 | Cases | Before | After |
 |---|---|---|
