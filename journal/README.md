@@ -139,6 +139,7 @@ Each describes the code of its day.
 - [close-on-machines](close-on-machines.md): The close with 231 members on 240 machines, beside release 0.5.0.
 - [every-call](every-call.md): What each route and command costs.
 - [close-baseline](close-baseline.md): Where release 0.5.0's wait went, with a control for each cause.
+- [rule-6-heirs](rule-6-heirs.md): A mend for successors, which let far liars in and was taken out.
 - [rule-6-one-network](rule-6-one-network.md): A refit behind version 6's proof, which we did not ship.
 - [large-losses](large-losses.md): Losing a quarter of the relays or more, and over 15% colluding.
 - [large-rosters](large-rosters.md): A live network of 90,000 relays.

@@ -504,6 +504,7 @@ Each has an expected failure and a line in the known issues.
 | The history check gives each cluster cores of its own, and plays 2 or 8 at once, for 4 or 13. | A lighter load, after a failure. But its cause was shown: one cluster's probes held another's cores. Faults and bounds are the same. |
 | The outside check plants an old `latest` only at a node that clients ask. | As strict. The checker must still catch it. |
 | Two tests of `Turnover` replace `GivesATownNoMoreHeirs…`, which was in no release. | Another design of the heirs, with exact counts as before |
+| The checker's own test of new rules now expects them to be held against the run's start too. | Stricter. It still demanded the excuse that was taken back. It had no second reader. |
 
 ### A seed that the checker failed wrongly
 

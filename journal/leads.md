@@ -20,10 +20,15 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 
 - Behind nginx all users share one ration for old epochs. So a heavy one may hold up the old pages of handovers that a renewal needs from that host.
 - Under an entry follower, Tor may go on using a connection that it already had to a listed guard, at an untimed IPv6 or an earlier IPv4 address. No controller's command closes one.
+- A killed `fetch` leaves `STATE.*.draft` files, and nothing removes them.
+- In 2 of 42 rounds of faults, a Tor with no list could not reach an onion for 33 s. The follower also closes Tor's own waiting directory streams.
+- A follower for middles refuses a Tor whose bridge is a public relay, and its advice would not help.
+- A mended copy of the history that a kill left behind replaces a newer history, after a spell on release 0.5.0.
 
 ## The rule
 
 [rule-6.md](rule-6.md) has its next steps. Beyond those, movers in the next towns can make a town's locals look changed, which unseats them as jurors. That worked in a toy world, and not on measured routes.
+Nobody has replayed the known attacks at a twentieth of their size, where the fitted part may be more trusting. No tester has tried the last forms of the rift's weight and of dead IPv4.
 
 ## Never tried
 
