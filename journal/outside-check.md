@@ -361,5 +361,5 @@ So [each run of the campaign now has four cores of its own](bugs/the-campaign-st
 
 ### What 9c554523 showed besides
 
-- **`pledges` failed five times of five,** since no orphan named the doubles' tickets. It had passed on b8930f57. From 9c0d382a on, members leave out a new store's tickets and reports whenever the pledges are too few without them. So the scenario cannot reach its moment, and must change.
+- **`pledges` failed five times of five,** since no orphan named the doubles' tickets. On b8930f57 it passed three times of three, twice on those machines. From 9c0d382a on, members leave out a new store's tickets and reports whenever the pledges are too few without them. So the scenario cannot reach its moment, and must change.
 - **The checker's test of itself crashed** on one record, whose last start was that of a second machine. That plant now takes a node that clients ask. On that record it then caught 36 of 37: it missed the misprinted export, and we did not trace why. Another record of the same code gave all 37.
