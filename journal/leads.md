@@ -15,6 +15,9 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 - Colluders who jitter their answers may slow a witness's probes, or silence it, in a small network.
 - Twice in 80 rounds, the log stalled again after only as many operators had vouched for lost disks as it took. The other new disks' tickets probably missed that block. A second word ended it.
 - Just after its start in a stall, a node's `status` may say that nobody has pledged, or that it has heard from no seat.
+- [One machine of 160](version-6-on-machines.md), 4.5 times slower than the rest, took 150 s to agree after a partition. It then skipped an epoch whose table it had served, and lacked that seal five minutes later.
+- At 30,000 relays on real nodes, 3 of 19 epochs verified under 95%. Nobody traced that.
+- The outside check's scenario `pledges` can no longer reach its moment, since members now leave out new disks' tickets without waiting. Its round `short` also has too few cores, and its checker once missed a planted violation.
 
 ## Clients
 
