@@ -126,7 +126,7 @@ TEST(Arena, ScoresAnAgedNetworkOnlyOnceItsFoundersAreGone) {
     founders = std::ranges::count_if(round.scenario.cast, [](const Actor& actor) { return actor.generation <= 1; });
   });
   EXPECT_LT(founders, 20);
-  EXPECT_EQ(result.verified, std::ranges::min(std::span(verified).last(4)));
+  EXPECT_EQ(result.verified, std::ranges::min(std::span(verified).last(5)));
 }
 
 TEST(Arena, PlaysEveryUsualFamily) {
