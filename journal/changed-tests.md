@@ -496,15 +496,19 @@ Each has an expected failure and a line in the known issues.
 | `false_delta_test`, `budgets_test`, `lists_test` and `private_tor.py` move their set-up. `skipping_test`, the lab's staller and `plant_bugs.py` follow the code. | As strict. The planted bugs are three more. |
 | A paused seed gives the operator's word where it is true, and must then recover. The checker gives an heir its lost disk's tickets. | Stricter about pauses. The checker still excuses no second vote. A node that fails to ask for the word only stays paused, as before, so scenes must catch that. |
 | `LetTheLogGoOnOnceTheNodes…` is a demand, with 100 recent epochs. | An easier input, and the hard one is a new expected failure. |
-| `Turnover.LeavesASmallTown…`, one seed of `FaultsAdmitNobody` and `a_relay_whose_ipv4_is_dead…` were expected failures. | Stricter, on the same inputs |
-| A standing has 191 bytes for 186, and version 6 has new vectors. | Still exact. The five bytes are a cost of the rule's mends. |
+| `Turnover.LeavesASmallTown…`, one seed of `FaultsAdmitNobody` and `a_relay_whose_ipv4_is_dead…` were expected failures. | Stricter, on the same inputs. The first is an expected failure again, as below. |
+| A standing had 191 bytes for 186, and version 6 has new vectors. | Still exact. The five bytes went with the heirs, so the test demands 186 again. |
 | `PinsTest` expects `WRONG_CLOCK` if the message names the clock. | Slightly looser: the helper takes the code from the message, so only its callers' checks of the message hold it. |
 | The fuzzers' history ends in a wave of joins, and takes 130 changes an epoch for 2. | Stricter on the kinds of message, since five made-up ones are now true. Its 500 conversations are others. |
 | Version 3's frozen test writes a time over IPv4 by itself. | As strict. Its digests are the same. |
-| The history check gives each cluster cores of its own, and plays 2 or 8 at once, for 4 or 13. | A lighter load, after a failure. But its cause was shown: one cluster's probes held another's cores. Faults and bounds are the same. |
-| The outside check plants an old `latest` only at a node that clients ask. | As strict. The checker must still catch it. |
-| Two tests of `Turnover` replace `GivesATownNoMoreHeirs…`, which was in no release. | Another design of the heirs, with exact counts as before |
-| The checker's own test of new rules now expects them to be held against the run's start too. | Stricter. It still demanded the excuse that was taken back. It had no second reader. |
+| The history check gives each cluster cores of its own, and plays 2 or 8 at once, for 4 or 13. | A lighter load, after a failure. But its cause was shown: one cluster's probes held another's cores. Faults and bounds are the same. A second model agrees: no check changed, and the default is 8 at once, for 14. The rounds had not run whole in this form. |
+| The outside check plants an old `latest` only at a node that clients ask. | As strict. The checker must still catch it. A second model agrees that the test was wrong: it crashed if the last start was a second machine's, which no client asks. |
+| `GivesATownNoMoreHeirs…`, which was in no release, is deleted. | Its code is gone, as [the heirs were taken out again](bugs/heirs-carried-far-keys-in.md). The two tests that were to replace it are only in [the patch](rule-6-heirs/heirs.patch). |
+| The checker's own test of new rules now expects them to be held against the run's start too. | Stricter. It still demanded the excuse that was taken back. A second model read it: both inputs and the bar against a launch are the same, and a new case must pass both checks. |
+| `Arena.ScoresAnAgedNetwork…` takes the worst of the last five epochs, for four. | As strict, and still exact. The test was wrong: the arena scores epochs 57 to 61, as it did before, and the test passed only while 57 was not the worst. |
+| `Turnover.LeavesASmallTown…` is an expected failure again. | **Looser,** and the test was right: its mend, the heirs, let far keys in and was undone. It is as it was before them, and [the bug](bugs/turnover-wears-the-verdict-down.md) is open and in the known issues. |
+| `DeadIpv4.LeavesARelay…` bars a relay that 9 partners reach over IPv4, where 7 did. | **Looser by that input.** The test was not wrong, but the rule changed, as its manual did: it now counts silence, and partners without IPv6. By the code, a relay that 7 of 23 partners reach now counts as having only IPv6, and no test holds that case or the bar at 8. A new test holds that one partner's mark bars nobody. |
+| `rule_test`, `jury_test`, `time_test` and `thin_towns_test` gain six tests: two of `DeadIpv4`, two of `Detours`, one of `Switch` and one of `ThinTowns`. One's comment was then reworded. | They ease no older test. `Detours.ThatAreRareAndPartial…` and the one of `ThinTowns` are expected failures. |
 
 ### A seed that the checker failed wrongly
 
