@@ -136,6 +136,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 Each describes the code of its day.
 
+- [timing-after-the-rifts](timing-after-the-rifts.md): A judging, a node and a small close, in turns with release 0.5.0.
 - [version-6-on-machines](version-6-on-machines.md): Both switches at 9,000 relays, and seven faults at 30,000.
 - [close-on-machines](close-on-machines.md): The close with 231 members on 240 machines, beside release 0.5.0.
 - [every-call](every-call.md): What each route and command costs.

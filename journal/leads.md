@@ -18,6 +18,7 @@ Models that tested release 0.5.0, and the mends since, left these. Each was seen
 - [One machine of 160](version-6-on-machines.md), 4.5 times slower than the rest, took 150 s to agree after a partition. It then skipped an epoch whose table it had served, and lacked that seal five minutes later.
 - At 30,000 relays on real nodes, 3 of 19 epochs verified under 95%. Nobody traced that.
 - The outside check's scenario `pledges` can no longer reach its moment, since members now leave out new disks' tickets without waiting. Its round `short` also has too few cores, and its checker once missed a planted violation.
+- Four nodes with 30,000 relays [sealed a calm epoch in 0.9 to 1.0 s](timing-after-the-rifts.md), where release 0.5.0 took 0.8. Nobody traced that.
 
 ## Clients
 
